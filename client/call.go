@@ -99,7 +99,7 @@ func (c *call) run(ctx context.Context) error {
 			if !c.mayHaveApplied {
 				c.last.err = bulkmoverpb.NewInvalid("%v", errClosed)
 			}
-			return c.fail(nil)
+			return c.buildError(nil)
 		}
 		if err := c.attachFence(ctx); err != nil {
 			return err
@@ -114,10 +114,10 @@ func (c *call) run(ctx context.Context) error {
 		}
 		if target == nil || slices.Contains(c.visited, target) {
 			if !c.isRetryable() || c.disableRetries && !c.hasAbandonedWrite() {
-				return c.fail(ctx.Err())
+				return c.buildError(ctx.Err())
 			}
 			if cause := c.waitForNextRound(ctx); cause != nil {
-				return c.fail(cause)
+				return c.buildError(cause)
 			}
 			continue
 		}
@@ -131,7 +131,7 @@ func (c *call) run(ctx context.Context) error {
 			return nil
 		}
 		isCorrected := c.adoptCorrection(&result)
-		c.record(ctx, result)
+		c.recordAttempt(ctx, result)
 		if isCorrected && ctx.Err() == nil {
 			c.next = target
 			continue
@@ -146,10 +146,10 @@ func (c *call) run(ctx context.Context) error {
 		c.visited = append(c.visited, target)
 		c.updateRouting(ctx, owner, target, result)
 		if !c.isRetryable() || ctx.Err() != nil {
-			return c.fail(ctx.Err())
+			return c.buildError(ctx.Err())
 		}
 		if c.client.hasUnreachableTimeoutExpired(c.unreachableTimeout, time.Since(c.startedAt)) {
-			return c.fail(c.newUnreachableError())
+			return c.buildError(c.newUnreachableError())
 		}
 	}
 }
@@ -163,8 +163,8 @@ func (c *call) hasAbandonedWrite() bool {
 	return c.kind == kindIdentifiedWrite && c.mayHaveApplied && c.pathChangeCount > 0
 }
 
-// record notes a failed attempt or lookup.
-func (c *call) record(ctx context.Context, result outcome) {
+// recordAttempt notes a failed attempt or lookup.
+func (c *call) recordAttempt(ctx context.Context, result outcome) {
 	if result.refusal == nil && c.kind != kindRead {
 		c.mayHaveApplied = true
 	}
@@ -194,7 +194,7 @@ func (c *call) isRetryable() bool {
 	return false
 }
 
-func (c *call) fail(cause error) error {
+func (c *call) buildError(cause error) error {
 	c.refreshRoute()
 	isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED
 	if cause == nil && c.isClusterSilent() && c.last.refusal != nil && !isOverloaded && c.client.ctx.Err() == nil {
@@ -234,11 +234,11 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 				return c.resolveGroup(ctx) // The partition may have been created between that refusal and this call.
 			}
 			if route == nil {
-				c.record(ctx, running.result)
+				c.recordAttempt(ctx, running.result)
 				return nil
 			}
 		case <-ctx.Done():
-			c.record(ctx, newUnsentOutcome("the lookup of partition %q through endpoints %s did not finish",
+			c.recordAttempt(ctx, newUnsentOutcome("the lookup of partition %q through endpoints %s did not finish",
 				c.partition, strings.Join(c.client.endpoints, ",")))
 			return nil
 		}

@@ -106,8 +106,8 @@ func TestContextEndDuringBackoffIsRetryable(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		routed := call{client: newTestClient(t, []string{listenInMemory(t).Addr().String()}), kind: kindWrite}
-		routed.record(t.Context(), newUnsentOutcome("mock refusal"))
-		err := routed.fail(routed.waitForNextRound(ctx))
+		routed.recordAttempt(t.Context(), newUnsentOutcome("mock refusal"))
+		err := routed.buildError(routed.waitForNextRound(ctx))
 		requireErrorClass(t, err, ErrRetryable)
 		if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "mock refusal") {
 			t.Fatalf("error is %v, expected context.Canceled and the refusal", err)

@@ -30,8 +30,8 @@ type FencedWriter struct {
 	advanceLock *semaphore.Weighted
 	// holdMs is the hold_ms of the next AdvanceFence.
 	holdMs atomic.Uint32
-	// hasGivenUp is set from the end of a batch that is given up until the writer has advanced the fence.
-	hasGivenUp atomic.Bool
+	// hasUnknownOutcome is set from the end of a batch that is given up until the writer has advanced the fence.
+	hasUnknownOutcome atomic.Bool
 }
 
 // NewFencedWriter advances the fence of partition and returns a writer for it.
@@ -66,7 +66,7 @@ func (w *FencedWriter) Batch(ctx context.Context, mutations []*bulkmoverpb.Mutat
 	batch.fenced = &fencedAttempt{writer: w}
 	err := batch.run(ctx)
 	if errors.Is(err, ErrOutcomeUnknown) {
-		w.hasGivenUp.Store(true)
+		w.hasUnknownOutcome.Store(true)
 		w.fence.CompareAndSwap(batch.fenced.fence, nil)
 	}
 	return err
@@ -85,8 +85,8 @@ func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[
 		return fence, nil
 	}
 	request := &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition, HoldMs: w.holdMs.Load(), IsShared: w.isShared}
-	hasGivenUp := w.hasGivenUp.Load()
-	if hasGivenUp && w.isShared {
+	hasUnknownOutcome := w.hasUnknownOutcome.Load()
+	if hasUnknownOutcome && w.isShared {
 		request.HoldMs = 0 // A shared request for a hold can return the current fence, which that batch carries.
 	}
 	response := &bulkmoverpb.AdvanceFenceResponse{}
@@ -97,7 +97,7 @@ func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[
 		return nil, err
 	}
 	w.holdMs.CompareAndSwap(request.HoldMs, 0)
-	w.hasGivenUp.CompareAndSwap(hasGivenUp, false)
+	w.hasUnknownOutcome.CompareAndSwap(hasUnknownOutcome, false)
 	w.fence.Store(&response.Fence)
 	return &response.Fence, nil
 }

@@ -314,7 +314,7 @@ func (r *Replica) Read(
 	var isWithheld bool
 	readError := local.Read(ctx, requiredIndex, func(store Store) error {
 		err := read(store)
-		isWithheld = local.isWithholding()
+		isWithheld = local.isAwaitingVerification()
 		return err
 	})
 	if isWithheld {

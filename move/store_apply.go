@@ -58,7 +58,7 @@ func (c *StoreReplica) applyWrites(store Store, entries []storemachine.Entry) er
 	}
 	store.SetRetainChanges(entries[len(entries)-1].RetainChanges || c.isExportingRepair())
 	results, err := store.ApplyWrites(writes)
-	if c.isWithholding() {
+	if c.isAwaitingVerification() {
 		c.withMachine((*storemachine.Machine).ReleaseWriters) // A result is a read: it tells whether a condition was met.
 	}
 	if err == nil {

@@ -133,7 +133,7 @@ func (c *StoreReplica) getState() *clusterpb.StoreState {
 
 // IsLagging reports whether the copy answers no client: it is under repair, waiting for a file, failing, disputed or
 // not verified.
-func (c *StoreReplica) IsLagging() bool { return c.isUnreliable() || c.isWithholding() }
+func (c *StoreReplica) IsLagging() bool { return c.isUnreliable() || c.isAwaitingVerification() }
 
 // isUnreliable reports whether the copy may never hold the commands that it has been given.
 func (c *StoreReplica) isUnreliable() bool {

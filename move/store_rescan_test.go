@@ -99,7 +99,7 @@ func TestRestoreThatLosesRecordsIsFoundByTheRescan(t *testing.T) {
 	local := replica.GetCopy(testStoreID)
 	store, keyRange := partition.GetUsable(local), &clusterpb.KeyRange{}
 	requireNoError(t, local.RunTask(t.Context(), store, func(func()) error {
-		restore := store.NewRestore(keyRange)
+		restore := store.NewRangeRepair(keyRange)
 		defer restore.Close()
 		return errors.Join(restore.AddChunk(&clusterpb.Chunk{Range: keyRange}, store.GetState(), nil), restore.Apply())
 	}))

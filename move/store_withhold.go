@@ -41,8 +41,8 @@ func (p *usablePeriod) isAwaitingRescan() bool {
 	return state.PendingRescanCount > 0 && keyrange.IsFull(state.Coverage) && (!rescan.describesState(state) || !rescan.isConfirmed)
 }
 
-// isWithholding reports whether the copy must answer no client, although it follows the log.
-func (c *StoreReplica) isWithholding() bool {
+// isAwaitingVerification reports whether the copy must answer no client, although it follows the log.
+func (c *StoreReplica) isAwaitingVerification() bool {
 	return c.replica.isOwnershipDisputed.Load() || c.usable.Load().isAwaitingRescan()
 }
 

@@ -178,7 +178,7 @@ func (r *Replica) GetStatus(enqueuedIndex uint64) Status {
 		appliedIndex, durableIndex := existing.getProgress(enqueuedIndex)
 		status.AppliedIndex = min(status.AppliedIndex, appliedIndex)
 		isReliable := !existing.isUnreliable()
-		if !isReliable || existing.isWithholding() {
+		if !isReliable || existing.isAwaitingVerification() {
 			status.LaggingIDs = append(status.LaggingIDs, existing.id)
 			if isReliable || existing.areCommandsTruncated() {
 				status.TruncatedIDs = append(status.TruncatedIDs, existing.id)

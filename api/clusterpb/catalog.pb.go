@@ -192,7 +192,7 @@ type Catalog struct {
 	Stores     map[uint64]*StoreRecord     `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Every unfinished outgoing move, and each partition's latest one.
 	Moves map[uint64]*OutgoingMove `protobuf:"bytes,5,rep,name=moves,proto3" json:"moves,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The restore_count of the latest completed FenceStaleEpochs.
+	// The restore_count of the latest completed ApplyDirectoryOwnership.
 	RestoreCount uint64 `protobuf:"varint,6,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// The highest sequence_number of an ExpectMember or a ChangeMember.
 	MembershipSequenceNumber uint64 `protobuf:"varint,20,opt,name=membership_sequence_number,json=membershipSequenceNumber,proto3" json:"membership_sequence_number,omitempty"`
@@ -200,7 +200,7 @@ type Catalog struct {
 	EndedThroughId uint64 `protobuf:"varint,21,opt,name=ended_through_id,json=endedThroughId,proto3" json:"ended_through_id,omitempty"`
 	// The first recorded entry of each recent term, in ascending order. Absent before format version 3.
 	TermStarts []*LogPosition `protobuf:"bytes,10,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	// The partitions that no FenceStaleEpochs of restore_count has covered yet, in order of name. The group refuses
+	// The partitions that no ApplyDirectoryOwnership of restore_count has covered yet, in order of name. The group refuses
 	// their reads, writes and move commands.
 	SuspendedPartitions []string `protobuf:"bytes,22,rep,name=suspended_partitions,json=suspendedPartitions,proto3" json:"suspended_partitions,omitempty"`
 	// The union of the update_registry commands; absent before the first.
@@ -1061,7 +1061,7 @@ type Command struct {
 	//	*Command_RevokeIncoming
 	//	*Command_ExpectMember
 	//	*Command_ChangeMember
-	//	*Command_FenceStaleEpochs
+	//	*Command_ApplyDirectoryOwnership
 	//	*Command_ForgetNames
 	//	*Command_QuarantinePartition
 	//	*Command_UpdateRegistry
@@ -1287,10 +1287,10 @@ func (x *Command) GetChangeMember() *ChangeMember {
 	return nil
 }
 
-func (x *Command) GetFenceStaleEpochs() *FenceStaleEpochs {
+func (x *Command) GetApplyDirectoryOwnership() *ApplyDirectoryOwnership {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_FenceStaleEpochs); ok {
-			return x.FenceStaleEpochs
+		if x, ok := x.Kind.(*Command_ApplyDirectoryOwnership); ok {
+			return x.ApplyDirectoryOwnership
 		}
 	}
 	return nil
@@ -1410,8 +1410,8 @@ type Command_ChangeMember struct {
 	ChangeMember *ChangeMember `protobuf:"bytes,31,opt,name=change_member,json=changeMember,proto3,oneof"`
 }
 
-type Command_FenceStaleEpochs struct {
-	FenceStaleEpochs *FenceStaleEpochs `protobuf:"bytes,40,opt,name=fence_stale_epochs,json=fenceStaleEpochs,proto3,oneof"`
+type Command_ApplyDirectoryOwnership struct {
+	ApplyDirectoryOwnership *ApplyDirectoryOwnership `protobuf:"bytes,40,opt,name=apply_directory_ownership,json=applyDirectoryOwnership,proto3,oneof"`
 }
 
 type Command_ForgetNames struct {
@@ -1467,7 +1467,7 @@ func (*Command_ExpectMember) isCommand_Kind() {}
 
 func (*Command_ChangeMember) isCommand_Kind() {}
 
-func (*Command_FenceStaleEpochs) isCommand_Kind() {}
+func (*Command_ApplyDirectoryOwnership) isCommand_Kind() {}
 
 func (*Command_ForgetNames) isCommand_Kind() {}
 
@@ -2715,10 +2715,10 @@ func (x *ChangeMember) GetSequenceNumber() uint64 {
 	return 0
 }
 
-// FenceStaleEpochs brings a group that was restored from old disks in line with the directory. Each
+// ApplyDirectoryOwnership brings a group that was restored from old disks in line with the directory. Each
 // application gives up one partition that the group should no longer have. The one that finds none completes
 // the restore.
-type FenceStaleEpochs struct {
+type ApplyDirectoryOwnership struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RestoreCount uint64                 `protobuf:"varint,1,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// The directory's highest creation or move ID. The fields below say nothing about later operations.
@@ -2746,20 +2746,20 @@ type FenceStaleEpochs struct {
 	sizeCache            protoimpl.SizeCache
 }
 
-func (x *FenceStaleEpochs) Reset() {
-	*x = FenceStaleEpochs{}
+func (x *ApplyDirectoryOwnership) Reset() {
+	*x = ApplyDirectoryOwnership{}
 	mi := &file_clusterpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FenceStaleEpochs) String() string {
+func (x *ApplyDirectoryOwnership) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FenceStaleEpochs) ProtoMessage() {}
+func (*ApplyDirectoryOwnership) ProtoMessage() {}
 
-func (x *FenceStaleEpochs) ProtoReflect() protoreflect.Message {
+func (x *ApplyDirectoryOwnership) ProtoReflect() protoreflect.Message {
 	mi := &file_clusterpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2771,82 +2771,82 @@ func (x *FenceStaleEpochs) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FenceStaleEpochs.ProtoReflect.Descriptor instead.
-func (*FenceStaleEpochs) Descriptor() ([]byte, []int) {
+// Deprecated: Use ApplyDirectoryOwnership.ProtoReflect.Descriptor instead.
+func (*ApplyDirectoryOwnership) Descriptor() ([]byte, []int) {
 	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *FenceStaleEpochs) GetRestoreCount() uint64 {
+func (x *ApplyDirectoryOwnership) GetRestoreCount() uint64 {
 	if x != nil {
 		return x.RestoreCount
 	}
 	return 0
 }
 
-func (x *FenceStaleEpochs) GetLastId() uint64 {
+func (x *ApplyDirectoryOwnership) GetLastId() uint64 {
 	if x != nil {
 		return x.LastId
 	}
 	return 0
 }
 
-func (x *FenceStaleEpochs) GetEpochs() map[string]uint64 {
+func (x *ApplyDirectoryOwnership) GetEpochs() map[string]uint64 {
 	if x != nil {
 		return x.Epochs
 	}
 	return nil
 }
 
-func (x *FenceStaleEpochs) GetIncomingMoveIds() []uint64 {
+func (x *ApplyDirectoryOwnership) GetIncomingMoveIds() []uint64 {
 	if x != nil {
 		return x.IncomingMoveIds
 	}
 	return nil
 }
 
-func (x *FenceStaleEpochs) GetEndsOutgoingMoves() bool {
+func (x *ApplyDirectoryOwnership) GetEndsOutgoingMoves() bool {
 	if x != nil {
 		return x.EndsOutgoingMoves
 	}
 	return false
 }
 
-func (x *FenceStaleEpochs) GetCreationIds() map[string]uint64 {
+func (x *ApplyDirectoryOwnership) GetCreationIds() map[string]uint64 {
 	if x != nil {
 		return x.CreationIds
 	}
 	return nil
 }
 
-func (x *FenceStaleEpochs) GetRevokedMoveIds() []uint64 {
+func (x *ApplyDirectoryOwnership) GetRevokedMoveIds() []uint64 {
 	if x != nil {
 		return x.RevokedMoveIds
 	}
 	return nil
 }
 
-func (x *FenceStaleEpochs) GetRemovedGroupIds() []uint64 {
+func (x *ApplyDirectoryOwnership) GetRemovedGroupIds() []uint64 {
 	if x != nil {
 		return x.RemovedGroupIds
 	}
 	return nil
 }
 
-func (x *FenceStaleEpochs) GetSuspendedPartitions() []string {
+func (x *ApplyDirectoryOwnership) GetSuspendedPartitions() []string {
 	if x != nil {
 		return x.SuspendedPartitions
 	}
 	return nil
 }
 
-func (x *FenceStaleEpochs) GetContinuedMoveIds() []uint64 {
+func (x *ApplyDirectoryOwnership) GetContinuedMoveIds() []uint64 {
 	if x != nil {
 		return x.ContinuedMoveIds
 	}
 	return nil
 }
 
-func (x *FenceStaleEpochs) GetPreservesQuarantined() bool {
+func (x *ApplyDirectoryOwnership) GetPreservesQuarantined() bool {
 	if x != nil {
 		return x.PreservesQuarantined
 	}
@@ -3105,7 +3105,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xf2\r\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\x87\x0e\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3129,8 +3129,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x10discard_incoming\x18\x17 \x01(\v2%.bulkmover.cluster.v1.DiscardIncomingH\x00R\x0fdiscardIncoming\x12O\n" +
 	"\x0frevoke_incoming\x18\x1d \x01(\v2$.bulkmover.cluster.v1.RevokeIncomingH\x00R\x0erevokeIncoming\x12I\n" +
 	"\rexpect_member\x18\x1e \x01(\v2\".bulkmover.cluster.v1.ExpectMemberH\x00R\fexpectMember\x12I\n" +
-	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12V\n" +
-	"\x12fence_stale_epochs\x18( \x01(\v2&.bulkmover.cluster.v1.FenceStaleEpochsH\x00R\x10fenceStaleEpochs\x12F\n" +
+	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12k\n" +
+	"\x19apply_directory_ownership\x18( \x01(\v2-.bulkmover.cluster.v1.ApplyDirectoryOwnershipH\x00R\x17applyDirectoryOwnership\x12F\n" +
 	"\fforget_names\x18) \x01(\v2!.bulkmover.cluster.v1.ForgetNamesH\x00R\vforgetNames\x12^\n" +
 	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartition\x12F\n" +
 	"\x0fupdate_registry\x18+ \x01(\v2\x1b.bulkmover.v1.GroupRegistryH\x00R\x0eupdateRegistryB\x06\n" +
@@ -3233,14 +3233,14 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x12ACTION_ADD_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x19\n" +
 	"\x15ACTION_RETIRE_REPLICA\x10\x03\x12\x18\n" +
-	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xbb\x05\n" +
-	"\x10FenceStaleEpochs\x12#\n" +
+	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xd0\x05\n" +
+	"\x17ApplyDirectoryOwnership\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x17\n" +
-	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12J\n" +
-	"\x06epochs\x18\x03 \x03(\v22.bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntryR\x06epochs\x12*\n" +
+	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12Q\n" +
+	"\x06epochs\x18\x03 \x03(\v29.bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntryR\x06epochs\x12*\n" +
 	"\x11incoming_move_ids\x18\x04 \x03(\x04R\x0fincomingMoveIds\x12.\n" +
-	"\x13ends_outgoing_moves\x18\x05 \x01(\bR\x11endsOutgoingMoves\x12Z\n" +
-	"\fcreation_ids\x18\x06 \x03(\v27.bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntryR\vcreationIds\x12(\n" +
+	"\x13ends_outgoing_moves\x18\x05 \x01(\bR\x11endsOutgoingMoves\x12a\n" +
+	"\fcreation_ids\x18\x06 \x03(\v2>.bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntryR\vcreationIds\x12(\n" +
 	"\x10revoked_move_ids\x18\a \x03(\x04R\x0erevokedMoveIds\x12*\n" +
 	"\x11removed_group_ids\x18\b \x03(\x04R\x0fremovedGroupIds\x121\n" +
 	"\x14suspended_partitions\x18\t \x03(\tR\x13suspendedPartitions\x12,\n" +
@@ -3312,14 +3312,14 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*RevokeIncoming)(nil),          // 27: bulkmover.cluster.v1.RevokeIncoming
 	(*ExpectMember)(nil),            // 28: bulkmover.cluster.v1.ExpectMember
 	(*ChangeMember)(nil),            // 29: bulkmover.cluster.v1.ChangeMember
-	(*FenceStaleEpochs)(nil),        // 30: bulkmover.cluster.v1.FenceStaleEpochs
+	(*ApplyDirectoryOwnership)(nil), // 30: bulkmover.cluster.v1.ApplyDirectoryOwnership
 	(*QuarantinePartition)(nil),     // 31: bulkmover.cluster.v1.QuarantinePartition
 	(*ForgetNames)(nil),             // 32: bulkmover.cluster.v1.ForgetNames
 	nil,                             // 33: bulkmover.cluster.v1.Catalog.PartitionsEntry
 	nil,                             // 34: bulkmover.cluster.v1.Catalog.StoresEntry
 	nil,                             // 35: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                             // 36: bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	nil,                             // 37: bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	nil,                             // 36: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	nil,                             // 37: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
 	(*LogPosition)(nil),             // 38: bulkmover.cluster.v1.LogPosition
 	(*messagepb.GroupRegistry)(nil), // 39: bulkmover.v1.GroupRegistry
 	(*messagepb.NodeAddress)(nil),   // 40: bulkmover.v1.NodeAddress
@@ -3367,7 +3367,7 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	27, // 35: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
 	28, // 36: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
 	29, // 37: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	30, // 38: bulkmover.cluster.v1.Command.fence_stale_epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs
+	30, // 38: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
 	32, // 39: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
 	31, // 40: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
 	39, // 41: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
@@ -3379,8 +3379,8 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	41, // 47: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
 	40, // 48: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
 	2,  // 49: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	36, // 50: bulkmover.cluster.v1.FenceStaleEpochs.epochs:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.EpochsEntry
-	37, // 51: bulkmover.cluster.v1.FenceStaleEpochs.creation_ids:type_name -> bulkmover.cluster.v1.FenceStaleEpochs.CreationIdsEntry
+	36, // 50: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	37, // 51: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
 	5,  // 52: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
 	6,  // 53: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
 	7,  // 54: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
@@ -3419,7 +3419,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_RevokeIncoming)(nil),
 		(*Command_ExpectMember)(nil),
 		(*Command_ChangeMember)(nil),
-		(*Command_FenceStaleEpochs)(nil),
+		(*Command_ApplyDirectoryOwnership)(nil),
 		(*Command_ForgetNames)(nil),
 		(*Command_QuarantinePartition)(nil),
 		(*Command_UpdateRegistry)(nil),

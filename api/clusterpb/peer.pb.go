@@ -498,13 +498,13 @@ type ReplicaMetadata struct {
 	// every start has. The log itself can have grown since then, which would hide that it was old.
 	UncheckedStart *LogState `protobuf:"bytes,8,opt,name=unchecked_start,json=uncheckedStart,proto3" json:"unchecked_start,omitempty"`
 	// Absent unless the replica may not vote or answer. Only a new log or an accepted restore removes it.
-	Fence *ReplicaFence `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *ReplicaExclusion `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The term of the entry at members_index; 0 if unknown.
 	MembersTerm uint64 `protobuf:"varint,10,opt,name=members_term,json=membersTerm,proto3" json:"members_term,omitempty"`
 	// Rises whenever the log can no longer be compared with its sync marker by offset. See package syncmarker.
 	LogGeneration uint64 `protobuf:"varint,11,opt,name=log_generation,json=logGeneration,proto3" json:"log_generation,omitempty"`
 	// Present from an operator's acceptance of this disk until the log has caught up.
-	AcceptedRestore *AcceptedRestore `protobuf:"bytes,12,opt,name=accepted_restore,json=acceptedRestore,proto3" json:"accepted_restore,omitempty"`
+	AcceptedRecovery *AcceptedRecovery `protobuf:"bytes,12,opt,name=accepted_recovery,json=acceptedRecovery,proto3" json:"accepted_recovery,omitempty"`
 	// Rises whenever a member starts with an unproven log and no leader has a majority without it. The whole group
 	// can then be running on old disks.
 	UnprovenStartId uint64 `protobuf:"varint,20,opt,name=unproven_start_id,json=unprovenStartId,proto3" json:"unproven_start_id,omitempty"`
@@ -600,7 +600,7 @@ func (x *ReplicaMetadata) GetUncheckedStart() *LogState {
 	return nil
 }
 
-func (x *ReplicaMetadata) GetFence() *ReplicaFence {
+func (x *ReplicaMetadata) GetFence() *ReplicaExclusion {
 	if x != nil {
 		return x.Fence
 	}
@@ -621,9 +621,9 @@ func (x *ReplicaMetadata) GetLogGeneration() uint64 {
 	return 0
 }
 
-func (x *ReplicaMetadata) GetAcceptedRestore() *AcceptedRestore {
+func (x *ReplicaMetadata) GetAcceptedRecovery() *AcceptedRecovery {
 	if x != nil {
-		return x.AcceptedRestore
+		return x.AcceptedRecovery
 	}
 	return nil
 }
@@ -642,7 +642,7 @@ func (x *ReplicaMetadata) GetRestoredNodeIds() []uint64 {
 	return nil
 }
 
-type AcceptedRestore struct {
+type AcceptedRecovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most up-to-date log among the voters that ran when the restore was accepted.
 	VoteFloor     *LogEnd `protobuf:"bytes,1,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`
@@ -650,20 +650,20 @@ type AcceptedRestore struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AcceptedRestore) Reset() {
-	*x = AcceptedRestore{}
+func (x *AcceptedRecovery) Reset() {
+	*x = AcceptedRecovery{}
 	mi := &file_clusterpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AcceptedRestore) String() string {
+func (x *AcceptedRecovery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AcceptedRestore) ProtoMessage() {}
+func (*AcceptedRecovery) ProtoMessage() {}
 
-func (x *AcceptedRestore) ProtoReflect() protoreflect.Message {
+func (x *AcceptedRecovery) ProtoReflect() protoreflect.Message {
 	mi := &file_clusterpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -675,12 +675,12 @@ func (x *AcceptedRestore) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AcceptedRestore.ProtoReflect.Descriptor instead.
-func (*AcceptedRestore) Descriptor() ([]byte, []int) {
+// Deprecated: Use AcceptedRecovery.ProtoReflect.Descriptor instead.
+func (*AcceptedRecovery) Descriptor() ([]byte, []int) {
 	return file_clusterpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *AcceptedRestore) GetVoteFloor() *LogEnd {
+func (x *AcceptedRecovery) GetVoteFloor() *LogEnd {
 	if x != nil {
 		return x.VoteFloor
 	}
@@ -740,7 +740,7 @@ func (x *LogEnd) GetPosition() *LogPosition {
 	return nil
 }
 
-type ReplicaFence struct {
+type ReplicaExclusion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The text of the error that fenced the replica.
 	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -750,20 +750,20 @@ type ReplicaFence struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReplicaFence) Reset() {
-	*x = ReplicaFence{}
+func (x *ReplicaExclusion) Reset() {
+	*x = ReplicaExclusion{}
 	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReplicaFence) String() string {
+func (x *ReplicaExclusion) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReplicaFence) ProtoMessage() {}
+func (*ReplicaExclusion) ProtoMessage() {}
 
-func (x *ReplicaFence) ProtoReflect() protoreflect.Message {
+func (x *ReplicaExclusion) ProtoReflect() protoreflect.Message {
 	mi := &file_clusterpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -775,19 +775,19 @@ func (x *ReplicaFence) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReplicaFence.ProtoReflect.Descriptor instead.
-func (*ReplicaFence) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReplicaExclusion.ProtoReflect.Descriptor instead.
+func (*ReplicaExclusion) Descriptor() ([]byte, []int) {
 	return file_clusterpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ReplicaFence) GetReason() string {
+func (x *ReplicaExclusion) GetReason() string {
 	if x != nil {
 		return x.Reason
 	}
 	return ""
 }
 
-func (x *ReplicaFence) GetDiverged() bool {
+func (x *ReplicaExclusion) GetDiverged() bool {
 	if x != nil {
 		return x.Diverged
 	}
@@ -2796,7 +2796,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +
-	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf7\x06\n" +
+	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xfe\x06\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2806,24 +2806,24 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12#\n" +
 	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12#\n" +
 	"\rrestore_count\x18\a \x01(\x04R\frestoreCount\x12G\n" +
-	"\x0funchecked_start\x18\b \x01(\v2\x1e.bulkmover.cluster.v1.LogStateR\x0euncheckedStart\x128\n" +
-	"\x05fence\x18\t \x01(\v2\".bulkmover.cluster.v1.ReplicaFenceR\x05fence\x12!\n" +
+	"\x0funchecked_start\x18\b \x01(\v2\x1e.bulkmover.cluster.v1.LogStateR\x0euncheckedStart\x12<\n" +
+	"\x05fence\x18\t \x01(\v2&.bulkmover.cluster.v1.ReplicaExclusionR\x05fence\x12!\n" +
 	"\fmembers_term\x18\n" +
 	" \x01(\x04R\vmembersTerm\x12%\n" +
-	"\x0elog_generation\x18\v \x01(\x04R\rlogGeneration\x12P\n" +
-	"\x10accepted_restore\x18\f \x01(\v2%.bulkmover.cluster.v1.AcceptedRestoreR\x0facceptedRestore\x12*\n" +
+	"\x0elog_generation\x18\v \x01(\x04R\rlogGeneration\x12S\n" +
+	"\x11accepted_recovery\x18\f \x01(\v2&.bulkmover.cluster.v1.AcceptedRecoveryR\x10acceptedRecovery\x12*\n" +
 	"\x11unproven_start_id\x18\x14 \x01(\x04R\x0funprovenStartId\x12*\n" +
 	"\x11restored_node_ids\x18\x15 \x03(\x04R\x0frestoredNodeIds\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"N\n" +
-	"\x0fAcceptedRestore\x12;\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"O\n" +
+	"\x10AcceptedRecovery\x12;\n" +
 	"\n" +
 	"vote_floor\x18\x01 \x01(\v2\x1c.bulkmover.cluster.v1.LogEndR\tvoteFloor\"`\n" +
 	"\x06LogEnd\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
-	"\bposition\x18\x02 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\bposition\"B\n" +
-	"\fReplicaFence\x12\x16\n" +
+	"\bposition\x18\x02 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\bposition\"F\n" +
+	"\x10ReplicaExclusion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bdiverged\x18\x02 \x01(\bR\bdiverged\"\xe0\x01\n" +
 	"\x10WarmCacheRequest\x12B\n" +
@@ -3007,9 +3007,9 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),             // 2: bulkmover.cluster.v1.ReplicaStatus
 	(*PacingReport)(nil),              // 3: bulkmover.cluster.v1.PacingReport
 	(*ReplicaMetadata)(nil),           // 4: bulkmover.cluster.v1.ReplicaMetadata
-	(*AcceptedRestore)(nil),           // 5: bulkmover.cluster.v1.AcceptedRestore
+	(*AcceptedRecovery)(nil),          // 5: bulkmover.cluster.v1.AcceptedRecovery
 	(*LogEnd)(nil),                    // 6: bulkmover.cluster.v1.LogEnd
-	(*ReplicaFence)(nil),              // 7: bulkmover.cluster.v1.ReplicaFence
+	(*ReplicaExclusion)(nil),          // 7: bulkmover.cluster.v1.ReplicaExclusion
 	(*WarmCacheRequest)(nil),          // 8: bulkmover.cluster.v1.WarmCacheRequest
 	(*JoinRequest)(nil),               // 9: bulkmover.cluster.v1.JoinRequest
 	(*ProposeResponse)(nil),           // 10: bulkmover.cluster.v1.ProposeResponse
@@ -3069,9 +3069,9 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	32, // 9: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
 	35, // 10: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
 	39, // 11: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	7,  // 12: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaFence
-	5,  // 13: bulkmover.cluster.v1.ReplicaMetadata.accepted_restore:type_name -> bulkmover.cluster.v1.AcceptedRestore
-	6,  // 14: bulkmover.cluster.v1.AcceptedRestore.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
+	7,  // 12: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
+	5,  // 13: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
+	6,  // 14: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
 	38, // 15: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
 	33, // 16: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
 	40, // 17: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress

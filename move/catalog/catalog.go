@@ -147,8 +147,8 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 		return c.discardIncoming(kind.DiscardIncoming)
 	case *clusterpb.Command_RevokeIncoming:
 		return Effect{}, c.revokeIncoming(kind.RevokeIncoming)
-	case *clusterpb.Command_FenceStaleEpochs:
-		return c.fenceStaleEpochs(kind.FenceStaleEpochs)
+	case *clusterpb.Command_ApplyDirectoryOwnership:
+		return c.applyDirectoryOwnership(kind.ApplyDirectoryOwnership)
 	case *clusterpb.Command_QuarantinePartition:
 		c.quarantinePartition(kind.QuarantinePartition)
 		return Effect{}, nil

@@ -11,8 +11,8 @@ import (
 // A restore completes for the whole group, except for the partitions that were moving out of it. Only the destination
 // can tell whether such a move has completed, so its partition is suspended until a later fence covers it.
 
-// isCoveredByFence reports whether command is the first fence of its restore that decides about partition name.
-func (c *Catalog) isCoveredByFence(command *clusterpb.FenceStaleEpochs, name string) bool {
+// isCoveredByOwnership reports whether command is the first fence of its restore that decides about partition name.
+func (c *Catalog) isCoveredByOwnership(command *clusterpb.ApplyDirectoryOwnership, name string) bool {
 	return !slices.Contains(command.GetSuspendedPartitions(), name) &&
 		(command.GetRestoreCount() > c.state.RestoreCount || slices.Contains(c.state.SuspendedPartitions, name))
 }

@@ -86,7 +86,7 @@ func (m *Mover) stepCopy() {
 	if !hasChunksLeft {
 		lag := getIncrease(state.Move.GetChangesThrough(), m.sources.GetNewestReport().GetState().GetAppliedIndex())
 		m.copy.stragglers.recordLag(m.calls.Now, m.session.HasChangeBacklog(), lag)
-		m.abortIfOutrun(m.session.HasChangeBacklog(), lag)
+		m.abortIfBacklogPersists(m.session.HasChangeBacklog(), lag)
 		m.stepCatchUp()
 		return
 	}
@@ -129,7 +129,7 @@ func (m *Mover) stepWindow() bool {
 	if leader := m.destination.getLeader(); leader != nil {
 		m.session.ReceivingLeader = leader.Address
 	}
-	m.session.SparedExporter = m.config.Address
+	m.session.LowPriorityExporter = m.config.Address
 	m.stepRateLimit()
 	m.session.Step(position, m.listExporters(hasChunksLeft), m.listReceivers())
 	m.proposeStagedItems()

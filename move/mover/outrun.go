@@ -66,12 +66,12 @@ func (p *catchUpProgress) recordLag(now time.Time, hasBacklog bool, lag float64,
 	return !hasGained
 }
 
-// abortIfOutrun follows each step of a catch-up that is lag entries behind. It leaves a move alone that waits because
+// abortIfBacklogPersists follows each step of a catch-up that is lag entries behind. It leaves a move alone that waits because
 // of the operator's own setting.
-func (m *Mover) abortIfOutrun(hasBacklog bool, lag uint64) {
+func (m *Mover) abortIfBacklogPersists(hasBacklog bool, lag uint64) {
 	progress, source := &m.copy.catchUp, m.sources.GetNewestReport()
 	if m.sources.CatchUp == nil {
-		m.restoreCatchUp()
+		m.resumeCatchUp()
 	}
 	defer m.publishCatchUp()
 	writtenBytesPerSecond := progress.recordWriteRate(m.calls.Now, float64(source.GetWrittenBytesPerSecond()))
@@ -114,8 +114,8 @@ func (m *Mover) publishCatchUp() {
 	}
 }
 
-// restoreCatchUp continues the period of the previous mover. recordLag discards it if it is old, or the clocks differ.
-func (m *Mover) restoreCatchUp() {
+// resumeCatchUp continues the period of the previous mover. recordLag discards it if it is old, or the clocks differ.
+func (m *Mover) resumeCatchUp() {
 	if p := m.sources.GetNewestReport().GetCatchUp(); p != nil && p.MoveId == m.move.Spec.Id {
 		m.copy.catchUp = catchUpProgress{
 			sentBytes: p.SentBytes, startedAt: time.UnixMilli(p.StartedUnixMs),

@@ -30,7 +30,7 @@ func TestBatchInFlightCountsTowardsTheSendingRate(t *testing.T) {
 		if m.calls.Now = m.calls.Now.Add(time.Second); second%batchSeconds == 0 {
 			m.copy.catchUp.sentBytes += batch.GetLogicalBytes()
 		}
-		if m.abortIfOutrun(true, durationSeconds-second); m.abortReason != "" {
+		if m.abortIfBacklogPersists(true, durationSeconds-second); m.abortReason != "" {
 			t.Fatalf("the move aborted at second %d: %s", second, m.abortReason)
 		}
 	}
@@ -48,7 +48,7 @@ func TestBurstAfterALeaderChangeDoesNotAbortAMoveThatGains(t *testing.T) {
 		}
 		m.calls.Now = m.calls.Now.Add(time.Second)
 		m.copy.catchUp.sentBytes += sentBytesPerSecond
-		if m.abortIfOutrun(true, durationSeconds-second); m.abortReason != "" {
+		if m.abortIfBacklogPersists(true, durationSeconds-second); m.abortReason != "" {
 			t.Fatalf("the move aborted at second %d: %s", second, m.abortReason)
 		}
 	}

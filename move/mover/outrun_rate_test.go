@@ -16,7 +16,7 @@ func TestRisingLagAbortsAMoveOnlyAtAComparableWriteRate(t *testing.T) {
 		for second := range uint64(200) {
 			m.calls.Now = m.calls.Now.Add(time.Second)
 			m.copy.catchUp.sentBytes += sentBytesPerSecond
-			m.abortIfOutrun(true, 300+7*second)
+			m.abortIfBacklogPersists(true, 300+7*second)
 		}
 		if (m.abortReason != "") != isAbortExpected {
 			t.Errorf("at %d written bytes per second, the abort reason is %q; expected an abort: %t",

@@ -16,7 +16,7 @@ func TestMoveThatGainsSlowlyDoesNotAbort(t *testing.T) {
 		m.calls.Now = m.calls.Now.Add(time.Second)
 		m.copy.catchUp.sentBytes += sentBytesPerSecond
 		report.WrittenBytesPerSecond = 600_000 + second%2*500_000
-		if m.abortIfOutrun(true, durationSeconds-second); m.abortReason != "" {
+		if m.abortIfBacklogPersists(true, durationSeconds-second); m.abortReason != "" {
 			t.Fatalf("the move aborted at second %d: %s", second, m.abortReason)
 		}
 	}

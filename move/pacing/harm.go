@@ -69,10 +69,10 @@ func (h *latencyHistory) getLogLatency(signal Signal, start, windowTicks int64) 
 	return math.Log(p99 + clientDelayMs)
 }
 
-// measureHarm returns the natural logarithm of the typical p99 around a pause over the p99 within it, or NaN if
+// computeLogLatencyRatio returns the natural logarithm of the typical p99 around a pause over the p99 within it, or NaN if
 // either has no request. All windows are equally long and close in time, so neither drift nor the
 // number of requests biases the result.
-func (h *latencyHistory) measureHarm(signal Signal, measured pause) float64 {
+func (h *latencyHistory) computeLogLatencyRatio(signal Signal, measured pause) float64 {
 	var sum, count float64
 	for index := int64(-windowsBeforePause); index <= 1; index++ {
 		logLatency := h.getLogLatency(signal, measured.startTick+index*measured.tickCount, measured.tickCount)

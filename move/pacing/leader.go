@@ -41,7 +41,7 @@ type harmLimit struct {
 	isSearching bool
 }
 
-// addComparison takes the result of measureHarm, and the group's usage in bytes per second at that time.
+// addComparison takes the result of computeLogLatencyRatio, and the group's usage in bytes per second at that time.
 func (l *harmLimit) addComparison(harm, usage float64, windowTicks int64) {
 	if math.IsNaN(harm) {
 		harm = 0
@@ -170,7 +170,7 @@ func (c *groupController) comparePause(usage float64, history *latencyHistory) {
 	c.comparisonCount++
 	var ratios [signalCount]float64
 	for signal := range signalCount {
-		harm := history.measureHarm(signal, c.scheduled)
+		harm := history.computeLogLatencyRatio(signal, c.scheduled)
 		c.limits[signal].addComparison(harm, usage, c.scheduled.tickCount)
 		ratios[signal] = math.Exp(harm)
 		c.pausedLogLatency[signal] = history.getLogLatency(signal, c.scheduled.startTick, c.scheduled.tickCount)

@@ -71,10 +71,10 @@ type Repair struct {
 	finishState              *clusterpb.StoreState
 	finishExporter           clusterpb.PeerAddress
 	startedAt, lastChangesAt time.Time
-	// differingPeers had another digest than the copy, and export no more. isOutvoted is true from when that shows
+	// differingPeers had another digest than the copy, and export no more. hasMinorityDigest is true from when that shows
 	// the copy to be wrong until it is superseded.
-	differingPeers []clusterpb.PeerAddress
-	isOutvoted     bool
+	differingPeers    []clusterpb.PeerAddress
+	hasMinorityDigest bool
 	// changesLostAt is since when no exporter has listed the changes that the copy lacks; zero if one may.
 	changesLostAt time.Time
 	// hasStartedTransfer ends the check for disk space, which would count the transfer's own staged files against it.

@@ -48,14 +48,14 @@ func (r *Repair) recordMismatch(local Local, exporter clusterpb.PeerAddress) {
 		r.peers.RequestRescans()
 	}
 	if isFullCopy || local.IsDigestRefuted || len(r.differingPeers) >= r.getWitnessCount() {
-		r.isOutvoted, r.differingPeers = true, nil
+		r.hasMinorityDigest, r.differingPeers = true, nil
 	}
 }
 
 // stepReplacement supersedes the copy if it cannot be repaired incrementally. It returns false if the transfer may
 // continue.
 func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress) (isBusy bool) {
-	isUnusable := r.isOutvoted || local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil
+	isUnusable := r.hasMinorityDigest || local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil
 	lacksChanges := r.session.AreAllBelowFloor(exporters)
 	if r.changesLostAt = cmp.Or(r.changesLostAt, r.calls.Now); !lacksChanges {
 		r.changesLostAt = time.Time{}
@@ -93,7 +93,7 @@ func (r *Repair) startReplacementStep(request *clusterpb.ApplyRepairRequest) {
 	r.startApply(request, func(err error) {
 		r.session.AbandonAll()
 		r.session, r.finishState = transfer.NewSession(r.calls, r.session.GetConfig()), nil
-		r.isOutvoted, r.hasStartedTransfer = r.isOutvoted && err != nil, false
+		r.hasMinorityDigest, r.hasStartedTransfer = r.hasMinorityDigest && err != nil, false
 	})
 }
 

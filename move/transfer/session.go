@@ -125,9 +125,9 @@ type Session struct {
 	LastError error
 	// ReceivingLeader, if set, is the receiver that forwards no file. While it is unset, none does.
 	ReceivingLeader clusterpb.PeerAddress
-	// SparedExporter, if set, exports no chunk while two other exporters are usable and not slow. It exports
+	// LowPriorityExporter, if set, exports no chunk while two other exporters are usable and not slow. It exports
 	// no change batch that is likely to be a staged file while another exporter is usable and fast.
-	SparedExporter clusterpb.PeerAddress
+	LowPriorityExporter clusterpb.PeerAddress
 
 	position Position
 	// exporters and receivers are the addresses that the owner considers usable now.

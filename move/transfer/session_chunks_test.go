@@ -24,7 +24,7 @@ func newChunkFixture() *chunkFixture {
 		f.exporters = append(f.exporters, clusterpb.NewPeerAddress(1, 1+nodeID, "source"))
 		f.receivers = append(f.receivers, clusterpb.NewPeerAddress(2, 4+nodeID, "destination"))
 	}
-	f.SparedExporter, f.ReceivingLeader = f.exporters[2], f.receivers[2]
+	f.LowPriorityExporter, f.ReceivingLeader = f.exporters[2], f.receivers[2]
 	for key := range byte(200) {
 		f.plan.ranges = append(f.plan.ranges, &clusterpb.KeyRange{Start: []byte{key}, End: []byte{key + 1}})
 	}

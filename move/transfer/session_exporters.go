@@ -120,19 +120,19 @@ func (s *Session) isSlowExporter(address clusterpb.PeerAddress) bool {
 func (s *Session) selectChunkExporter() clusterpb.PeerAddress {
 	usable, fastCount := slices.DeleteFunc(slices.Clone(s.exporters), s.isInBackoff), 0
 	for _, address := range usable {
-		if address != s.SparedExporter && !s.isSlowExporter(address) {
+		if address != s.LowPriorityExporter && !s.isSlowExporter(address) {
 			fastCount++
 		}
 	}
 	if fastCount >= 2 && !s.config.IsDirect {
 		usable = slices.DeleteFunc(usable,
-			func(address clusterpb.PeerAddress) bool { return address == s.SparedExporter })
+			func(address clusterpb.PeerAddress) bool { return address == s.LowPriorityExporter })
 	}
 	fastest := s.estimateFastestChunk()
 	return s.selectExporter(usable, func(address clusterpb.PeerAddress) time.Duration {
 		duration, pendingCount := s.estimateDuration(deliveryKey{address, true})
 		expected := max(duration, fastest, minDeliveryDuration) * time.Duration(pendingCount+1)
-		if address == s.SparedExporter && !s.config.IsDirect {
+		if address == s.LowPriorityExporter && !s.config.IsDirect {
 			return sparedChunkFactor * expected
 		}
 		return expected
@@ -147,9 +147,9 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) clusterpb.P
 	})
 	getMinDuration := func(address clusterpb.PeerAddress) time.Duration {
 		switch {
-		case address == s.SparedExporter && s.hasChangeBacklog:
+		case address == s.LowPriorityExporter && s.hasChangeBacklog:
 			return sparedBacklogBatchDuration + s.estimateCommonDownload(usable)
-		case address == s.SparedExporter && s.hasStagedChanges:
+		case address == s.LowPriorityExporter && s.hasStagedChanges:
 			return sparedBatchDuration
 		}
 		return minDeliveryDuration
@@ -169,7 +169,7 @@ func (s *Session) selectChangesExporter(priority clusterpb.Priority) clusterpb.P
 func (s *Session) estimateCommonDownload(exporters []clusterpb.PeerAddress) time.Duration {
 	duration, exporterCount := minSlowDuration, 0
 	for _, address := range exporters {
-		if address != s.SparedExporter {
+		if address != s.LowPriorityExporter {
 			duration = min(duration, s.deliveries[deliveryKey{address, false}].downloadDuration)
 			exporterCount++
 		}

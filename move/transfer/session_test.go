@@ -18,9 +18,9 @@ var (
 	receiverAddress = clusterpb.NewPeerAddress(2, 6, "receiver")
 )
 
-func TestSparedExporterGetsNoBacklogOfChanges(t *testing.T) {
+func TestLowPriorityExporterGetsNoBacklogOfChanges(t *testing.T) {
 	session := NewSession(&Calls{}, SessionConfig{})
-	session.exporters, session.SparedExporter =
+	session.exporters, session.LowPriorityExporter =
 		[]clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress
 	for hasBacklog, expected := range map[bool]clusterpb.PeerAddress{false: leaderAddress, true: firstAddress} {
 		session.hasChangeBacklog = hasBacklog
@@ -30,9 +30,9 @@ func TestSparedExporterGetsNoBacklogOfChanges(t *testing.T) {
 	}
 }
 
-func TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative(t *testing.T) {
+func TestFinalBatchAvoidsALowPriorityExporterOnlyForAFastAlternative(t *testing.T) {
 	session := NewSession(&Calls{}, SessionConfig{})
-	session.exporters, session.SparedExporter =
+	session.exporters, session.LowPriorityExporter =
 		[]clusterpb.PeerAddress{leaderAddress, firstAddress, secondAddress}, leaderAddress
 	requireExporter := func(expected clusterpb.PeerAddress) {
 		t.Helper()
@@ -54,10 +54,10 @@ func TestFinalBatchAvoidsASparedExporterOnlyForAFastAlternative(t *testing.T) {
 	requireExporter(leaderAddress)
 }
 
-func TestSparedExporterLosesABacklogAfterASlowDownload(t *testing.T) {
+func TestLowPriorityExporterLosesABacklogAfterASlowDownload(t *testing.T) {
 	calls := NewCalls(time.Now())
 	session := NewSession(calls, SessionConfig{})
-	session.SparedExporter, session.hasChangeBacklog = leaderAddress, true
+	session.LowPriorityExporter, session.hasChangeBacklog = leaderAddress, true
 	session.Step(Position{}, []clusterpb.PeerAddress{leaderAddress, followerAddress},
 		[]clusterpb.PeerAddress{receiverAddress})
 	session.recordDelivery(&Item{exporter: followerAddress, StartedAt: calls.Now.Add(-2 * time.Second)})

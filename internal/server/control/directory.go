@@ -36,7 +36,7 @@ func (s *Service) Lookup(ctx context.Context, request *bulkmoverpb.LookupRequest
 	if current, err = s.getConfirmedSession(ctx); err != nil {
 		return nil, err
 	}
-	if proof, err := current.waitForOldRecords(ctx); err != nil {
+	if proof, err := current.waitForDirectoryValidation(ctx); err != nil {
 		return nil, err
 	} else if proof != "" {
 		return nil, bulkmoverpb.NewUnavailable("partition %q is not in the directory, but %s", request.Partition, proof)

@@ -13,15 +13,15 @@ import (
 func (c *testCluster) reportOldDisk(current *session) (stopReports func()) {
 	nodeID := c.groups[1].nodes[0].Id
 	report := &clusterpb.GetGroupProgressRequest{Group: 1, NodeId: nodeID, Incarnation: 1, FenceReason: "the disk is old"}
-	current.recorder.recordFenceReport(report)
+	current.recorder.recordAdmissionWaitReport(report)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		for notify.Sleep(ctx, retryInterval) == nil {
-			current.recorder.recordFenceReport(report)
+			current.recorder.recordAdmissionWaitReport(report)
 		}
-		current.recorder.recordFenceReport(&clusterpb.GetGroupProgressRequest{NodeId: nodeID})
+		current.recorder.recordAdmissionWaitReport(&clusterpb.GetGroupProgressRequest{NodeId: nodeID})
 	}()
 	return func() {
 		cancel()
@@ -62,7 +62,7 @@ func TestConcurrentAttemptsAcceptOneRestore(t *testing.T) {
 		// The second attempt starts during the first one's poll, and continues after its acceptance.
 		_ = notify.Sleep(t.Context(), pollTimeout/3)
 	}
-	waitUntil(t, "the restore is accepted", func() bool { return isRestoreInProgress(current.recorder.getProgress(1)) })
+	waitUntil(t, "the restore is accepted", func() bool { return isForcedRecoveryInProgress(current.recorder.getProgress(1)) })
 	restoreCount := current.recorder.getProgress(1).RestoreCount
 	stopReports()
 	_ = notify.Sleep(t.Context(), pollTimeout/2)

@@ -88,9 +88,9 @@ func (s *session) findOldRecords() string {
 	return s.oldRecordsProof
 }
 
-// waitForOldRecords is findOldRecords, once each group has answered or failed a poll of this session. It fails while
+// waitForDirectoryValidation is findOldRecords, once each group has answered or failed a poll of this session. It fails while
 // a group has yet to report after an unproven start.
-func (s *session) waitForOldRecords(ctx context.Context) (string, error) {
+func (s *session) waitForDirectoryValidation(ctx context.Context) (string, error) {
 	ctx, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
 	if remaining := time.Until(s.announcementDeadline); remaining > 0 && notify.Sleep(ctx, remaining) != nil {
@@ -125,7 +125,7 @@ func (s *session) checkRecordsConfirmed() error {
 
 // checkRecordsCurrent refuses a request that must not rely on old records.
 func (s *session) checkRecordsCurrent(ctx context.Context) error {
-	proof, err := s.waitForOldRecords(ctx)
+	proof, err := s.waitForDirectoryValidation(ctx)
 	if proof != "" {
 		return bulkmoverpb.NewInvalid("%s", proof)
 	}

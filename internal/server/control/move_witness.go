@@ -69,9 +69,9 @@ func (s *session) recordDestinationReport(record *clusterpb.MoveRecord, report *
 	s.recordWitnessedIndex(record, record.Move.SourceGroup, index)
 }
 
-// consultWitnesses records what the other group of each running move knows of the log of groupID. It returns
+// fetchObservedIndexes records what the other group of each running move knows of the log of groupID. It returns
 // GroupProgress.awaited_groups: each such group that has not answered, unless an operator has declared it lost.
-func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaitedIDs []uint64) {
+func (s *session) fetchObservedIndexes(ctx context.Context, groupID uint64) (awaitedIDs []uint64) {
 	witnesses := map[*clusterpb.MoveRecord]*group{}
 	s.mutex.RLock()
 	for id, tracker := range s.trackers {
@@ -110,7 +110,7 @@ func (s *session) consultWitnesses(ctx context.Context, groupID uint64) (awaited
 // their logs hold. One of those logs has each committed entry, so a log that may lack entries does not count. If fewer
 // count, the others can elect a leader, or the witness itself needs an absent voter or an operator.
 func (s *session) consultWaitingLogs(record *clusterpb.MoveRecord, witness *group, groupID uint64) bool {
-	voters, reports, logCount := listVoters(s.getGroupRecord(witness)), s.recorder.listFenceReports(witness.id), 0
+	voters, reports, logCount := listVoters(s.getGroupRecord(witness)), s.recorder.listAdmissionWaitReports(witness.id), 0
 	for _, voter := range voters {
 		if report := reports[voter.Id]; report.GetLogEnd() != nil {
 			s.recordWitnessedIndex(record, groupID, report.WitnessedIndexes[record.Move.Id])
@@ -136,8 +136,9 @@ func (s *session) consultLeader(ctx context.Context, record *clusterpb.MoveRecor
 	return err
 }
 
-// updateHistories makes the undecided move of record a witness again after a restore or an upgrade, unless it has
-// an index of an abandoned history. Its source learns none of the destination before the decision.
+// updateHistories sets the SourceHistory and DestinationHistory of the undecided move of record to the current
+// histories after a forced recovery or an upgrade, unless it has an index of an abandoned history.
+// Its source learns none of the destination before the decision.
 func (s *session) updateHistories(tracker *moveTracker, record *clusterpb.MoveRecord) error {
 	source, destination := s.recorder.getLogHistory(tracker.source.id), s.recorder.getLogHistory(tracker.destination.id)
 	if hasHistory(source, record.SourceHistory) && hasHistory(destination, record.DestinationHistory) {

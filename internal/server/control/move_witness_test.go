@@ -162,7 +162,7 @@ func TestRolledBackSourceWaitsWhileItsOnlyWitnessIsDown(t *testing.T) {
 			current.mutex.Lock()
 			current.outages = outages{2: time.Now().Add(-24 * time.Hour)}
 			current.mutex.Unlock()
-			requireEqual(t, "the awaited groups after an outage of 24 h", fmt.Sprint(current.consultWitnesses(t.Context(), 1)), "[2]")
+			requireEqual(t, "the awaited groups after an outage of 24 h", fmt.Sprint(current.fetchObservedIndexes(t.Context(), 1)), "[2]")
 			endWait(c)
 			c.waitForAwaitedGroups()
 		})

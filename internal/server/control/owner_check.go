@@ -25,9 +25,9 @@ type ownerRank int
 const (
 	// rankDeclaredLost is that of a group whose writes the operator has given up.
 	rankDeclaredLost ownerRank = iota
-	// rankRestoring is that of a copy that has not served since its restore, in a group that had confirmed the records.
-	// The cluster has gone on from that confirmation.
-	rankRestoring
+	// rankInForcedRecovery is that of a copy that has not served since its restore, in a group that had confirmed the records.
+	// Its ReportedStartId is current, so a serving copy is newer.
+	rankInForcedRecovery
 	rankServing
 )
 
@@ -36,7 +36,7 @@ type ownerClaim struct {
 	owner              *group
 	operationID, epoch uint64
 	rank               ownerRank
-	isRestoring        bool
+	isInForcedRecovery bool
 }
 
 // ownerSurvey is the result of one linearizable read of each data group. A move between two of those reads shows two
@@ -87,15 +87,15 @@ func (s *session) hasUncomparedLeader(comparedTerms map[*group]uint64) bool {
 // has activated. No group has an unknown operation then. comparedTerms has the leader's term of each group that took
 // part, and is empty if the comparison must be repeated.
 func (s *session) checkServingOwners() (comparedTerms map[*group]uint64, err error) {
-	first := s.surveyOwners()
+	first := s.fetchOwnershipReports()
 	maps.DeleteFunc(first.claims, func(_ string, claims []ownerClaim) bool { return len(claims) < 2 })
 	if len(first.claims) == 0 {
 		return first.checkedTerms, nil
 	}
-	second := s.surveyOwners()
+	second := s.fetchOwnershipReports()
 	for name, claims := range second.claims {
 		claims = slices.DeleteFunc(claims, func(claim ownerClaim) bool {
-			return claim.isRestoring || second.checkedTerms[claim.owner] == 0 || !slices.Contains(first.claims[name], claim)
+			return claim.isInForcedRecovery || second.checkedTerms[claim.owner] == 0 || !slices.Contains(first.claims[name], claim)
 		})
 		if len(claims) < 2 {
 			continue
@@ -134,7 +134,7 @@ func compareClaims(a, b ownerClaim) int {
 }
 
 func (s *session) checkOwners() error {
-	first, second := s.surveyOwners(), s.surveyOwners()
+	first, second := s.fetchOwnershipReports(), s.fetchOwnershipReports()
 	isStable, errs := first.isComplete && second.isComplete, []error{}
 	for name, claims := range second.claims {
 		if slices.Equal(claims, first.claims[name]) {
@@ -148,12 +148,12 @@ func (s *session) checkOwners() error {
 	}
 	for target, restoreCount := range second.unfencedCounts {
 		// This fence covers no operation.
-		errs = append(errs, s.proposeFence(target, &clusterpb.FenceStaleEpochs{RestoreCount: restoreCount}))
+		errs = append(errs, s.proposeDirectoryOwnership(target, &clusterpb.ApplyDirectoryOwnership{RestoreCount: restoreCount}))
 	}
 	return errors.Join(errs...)
 }
 
-func (s *session) surveyOwners() ownerSurvey {
+func (s *session) fetchOwnershipReports() ownerSurvey {
 	s.mutex.RLock()
 	groups := slices.SortedFunc(maps.Values(s.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })[1:]
 	lastID := s.lastID
@@ -183,16 +183,16 @@ func (s *session) surveyOwners() ownerSurvey {
 		}
 		survey.highestID = max(survey.highestID, status.Inventory.GetHighestOperationId())
 		restoreCount, suspendedNames := s.recorder.getProgress(target.id).RestoreCount, status.Inventory.GetSuspendedPartitions()
-		if s.needsFence(status) || len(suspendedNames) > 0 && status.RestoreCount == restoreCount {
+		if s.needsDirectoryOwnership(status) || len(suspendedNames) > 0 && status.RestoreCount == restoreCount {
 			survey.unfencedCounts[target] = restoreCount
 		}
 		for name, owned := range status.Inventory.GetOwnedPartitions() {
 			claim := ownerClaim{owner: target, operationID: owned.OperationId, epoch: owned.Epoch, rank: rankServing}
-			claim.isRestoring = status.RestoreCount < restoreCount || slices.Contains(suspendedNames, name)
+			claim.isInForcedRecovery = status.RestoreCount < restoreCount || slices.Contains(suspendedNames, name)
 			if record.IsDeclaredLost {
 				claim.rank = rankDeclaredLost
-			} else if claim.isRestoring && record.ReportedStartId >= s.Store.GetUnprovenStartID() {
-				claim.rank = rankRestoring
+			} else if claim.isInForcedRecovery && record.ReportedStartId >= s.Store.GetUnprovenStartID() {
+				claim.rank = rankInForcedRecovery
 			}
 			survey.claims[name] = append(survey.claims[name], claim)
 		}
@@ -204,7 +204,7 @@ func (s *session) surveyOwners() ownerSurvey {
 func (s *session) quarantineSupersededCopies(name string, claims []ownerClaim, highestID uint64) error {
 	// Old records still know what has become of the operations that they have sent.
 	candidates := slices.DeleteFunc(slices.Clone(claims), func(claim ownerClaim) bool {
-		return claim.isRestoring && claim.operationID <= s.getGroupRecord(claim.owner).GetLastId() &&
+		return claim.isInForcedRecovery && claim.operationID <= s.getGroupRecord(claim.owner).GetLastId() &&
 			s.isCopyObsolete(claim.owner.id, name, claim.operationID)
 	})
 	var winner ownerClaim

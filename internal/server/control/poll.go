@@ -43,7 +43,7 @@ type group struct {
 	assignedAt time.Time
 	// endedThroughID is that of the latest ForgetNames. Only the poller uses it.
 	endedThroughID uint64
-	// hasMissedOwnerCheck is whether the group failed to answer the latest call of surveyOwners.
+	// hasMissedOwnerCheck is whether the group failed to answer the latest call of fetchOwnershipReports.
 	hasMissedOwnerCheck atomic.Bool
 	// registryUpdate precedes the session's first operation on the group.
 	registryUpdate sync.Once
@@ -195,7 +195,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	}
 	clear(status.Inventory.GetOwnedPartitions())
 	s.recorder.recordStatus(status)
-	if isFenced, err := s.fenceStaleEpochs(target, status); err != nil {
+	if isFenced, err := s.applyDirectoryOwnership(target, status); err != nil {
 		return status, err
 	} else if isFenced {
 		return s.pollGroup(target)
@@ -211,7 +211,7 @@ func checkIncarnation(
 ) error {
 	nodes, voters := listMembers(status), listVoters(record)
 	if status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount &&
-		!isRestoreInProgress(progress) {
+		!isForcedRecoveryInProgress(progress) {
 		return fmt.Errorf("nodes %s lack the completed restore of group %d, so they form a second group; stop them",
 			formatNodes(nodes), record.Id)
 	}

@@ -20,8 +20,8 @@ import (
 const (
 	// progressSaveInterval separates the writes that store the progress of all groups together.
 	progressSaveInterval = time.Second
-	// maxFenceReportAge is several times the interval at which a fenced node reports.
-	maxFenceReportAge = 3 * time.Second
+	// maxAdmissionWaitReportAge is several times the interval at which a fenced node reports.
+	maxAdmissionWaitReportAge = 3 * time.Second
 	// maxSupersededIncarnations bounds the record of a group that is rebuilt again and again.
 	maxSupersededIncarnations = 16
 )
@@ -36,17 +36,17 @@ type progressRecorder struct {
 	progress map[uint64]*clusterpb.GroupProgress
 	// saved is the part of progress that is known to be durable. A record that is in both is the same pointer.
 	saved map[uint64]*clusterpb.GroupProgress
-	// fenceReports has the latest request of each node that is fenced, by node ID.
-	fenceReports map[uint64]fenceReport
+	// admissionWaitReports has the latest request of each node that is fenced, by node ID.
+	admissionWaitReports map[uint64]admissionWaitReport
 }
 
-type fenceReport struct {
+type admissionWaitReport struct {
 	*clusterpb.GetGroupProgressRequest
 	receivedAt time.Time
 }
 
 func newProgressRecorder(loaded map[uint64]*clusterpb.GroupProgress) *progressRecorder {
-	return &progressRecorder{progress: loaded, saved: maps.Clone(loaded), fenceReports: map[uint64]fenceReport{}}
+	return &progressRecorder{progress: loaded, saved: maps.Clone(loaded), admissionWaitReports: map[uint64]admissionWaitReport{}}
 }
 
 // getProgress returns an empty record for a group that has not reported.
@@ -125,7 +125,7 @@ func (w *progressRecorder) recordStatus(status *bulkmoverpb.GroupStatus) {
 
 // recordIndirectStatus is recordStatus for a status that no poll has checked. It ignores one from another history.
 func (w *progressRecorder) recordIndirectStatus(status *bulkmoverpb.GroupStatus) {
-	if hasHistory(status, w.getLogHistory(status.Id)) && !isRestoreInProgress(w.getProgress(status.Id)) {
+	if hasHistory(status, w.getLogHistory(status.Id)) && !isForcedRecoveryInProgress(w.getProgress(status.Id)) {
 		w.recordStatus(status)
 	}
 }
@@ -139,24 +139,24 @@ func resetProgress(progress *clusterpb.GroupProgress, incarnation, restoreCount 
 	progress.AcknowledgedStates, progress.MembersIndex, progress.CommittedIndex = nil, 0, 0
 }
 
-// recordFenceReport keeps request if its node is fenced, and otherwise forgets that node's earlier one.
-func (w *progressRecorder) recordFenceReport(request *clusterpb.GetGroupProgressRequest) {
+// recordAdmissionWaitReport keeps request if its node is fenced, and otherwise forgets that node's earlier one.
+func (w *progressRecorder) recordAdmissionWaitReport(request *clusterpb.GetGroupProgressRequest) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	delete(w.fenceReports, request.NodeId)
+	delete(w.admissionWaitReports, request.NodeId)
 	if request.FenceReason != "" {
-		w.fenceReports[request.NodeId] = fenceReport{request, time.Now()}
+		w.admissionWaitReports[request.NodeId] = admissionWaitReport{request, time.Now()}
 	}
 }
 
-// listFenceReports returns the recent reports of a group's fenced nodes, by node ID.
-func (w *progressRecorder) listFenceReports(groupID uint64) map[uint64]fenceReport {
+// listAdmissionWaitReports returns the recent reports of a group's fenced nodes, by node ID.
+func (w *progressRecorder) listAdmissionWaitReports(groupID uint64) map[uint64]admissionWaitReport {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	reports := map[uint64]fenceReport{}
-	for nodeID, report := range w.fenceReports {
-		if time.Since(report.receivedAt) > maxFenceReportAge {
-			delete(w.fenceReports, nodeID)
+	reports := map[uint64]admissionWaitReport{}
+	for nodeID, report := range w.admissionWaitReports {
+		if time.Since(report.receivedAt) > maxAdmissionWaitReportAge {
+			delete(w.admissionWaitReports, nodeID)
 		} else if report.Group == groupID {
 			reports[nodeID] = report
 		}
@@ -164,9 +164,9 @@ func (w *progressRecorder) listFenceReports(groupID uint64) map[uint64]fenceRepo
 	return reports
 }
 
-// addFenceReasons returns status, or a copy of it that has the reason of each fenced node.
-func (w *progressRecorder) addFenceReasons(status *bulkmoverpb.GroupStatus) *bulkmoverpb.GroupStatus {
-	reports := w.listFenceReports(status.Id)
+// addAdmissionWaitReasons returns status, or a copy of it that has the reason of each fenced node.
+func (w *progressRecorder) addAdmissionWaitReasons(status *bulkmoverpb.GroupStatus) *bulkmoverpb.GroupStatus {
+	reports := w.listAdmissionWaitReports(status.Id)
 	if len(reports) > 0 {
 		status = proto.CloneOf(status)
 		for _, node := range status.Nodes {
@@ -256,13 +256,13 @@ func (w RecorderServer) GetGroupProgress(
 	if err != nil {
 		return nil, err
 	}
-	current.recorder.recordFenceReport(request)
+	current.recorder.recordAdmissionWaitReport(request)
 	if err := current.addUnknownGroups(request.Registry); err != nil {
 		return nil, err
 	}
 	var awaitedIDs []uint64
 	if request.IsLogUnproven {
-		awaitedIDs = current.consultWitnesses(ctx, request.Group)
+		awaitedIDs = current.fetchObservedIndexes(ctx, request.Group)
 	}
 	progress := proto.CloneOf(current.recorder.getProgress(request.Group))
 	progress.AwaitedGroups = awaitedIDs

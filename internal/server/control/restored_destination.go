@@ -16,7 +16,7 @@ func (s *session) revokeIfCopyIsLost(tracker *moveTracker, record *clusterpb.Mov
 	progress := s.recorder.getProgress(tracker.destination.id)
 	if !isRunning(record) || outgoing.GetDecision() != catalog.Committed || outgoing.Delivered ||
 		record.DestinationHistory == nil || progress.RestoreCount <= record.DestinationHistory.RestoreCount ||
-		isRestoreInProgress(progress) {
+		isForcedRecoveryInProgress(progress) {
 		return nil
 	}
 	report, err := s.fetchCurrentReport(tracker.destination, record.Move.Partition)
@@ -36,7 +36,7 @@ func isPreparedFor(report *clusterpb.StoreReport, moveID, attempt uint64) bool {
 func (s *session) compareKeptCopy(tracker *moveTracker, record *clusterpb.MoveRecord) error {
 	var held *clusterpb.PartitionRecord
 	progress := s.recorder.getProgress(tracker.destination.id)
-	if progress.RestoreCount > record.DestinationHistory.GetRestoreCount() && !isRestoreInProgress(progress) {
+	if progress.RestoreCount > record.DestinationHistory.GetRestoreCount() && !isForcedRecoveryInProgress(progress) {
 		if !tracker.destination.getLatestPoll().isAnswered {
 			return nil
 		}

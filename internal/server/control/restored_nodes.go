@@ -22,7 +22,7 @@ type memberLog struct {
 // selectRestoredNodes returns GroupProgress.restored_node_ids: the members in the most recent log among the recorded
 // nodes of target that run.
 func (s *session) selectRestoredNodes(ctx context.Context, target *group) []uint64 {
-	nodes, reports := s.getNodes(target), s.recorder.listFenceReports(target.id)
+	nodes, reports := s.getNodes(target), s.recorder.listAdmissionWaitReports(target.id)
 	recordedIDs := (&clusterpb.GroupAddress{Nodes: nodes}).NewRoute().NodeIds
 	if !slices.ContainsFunc(recordedIDs, func(id uint64) bool {
 		return reports[id].GetFenceReason() != "" && !slices.Equal(reports[id].LogNodeIds, recordedIDs)
@@ -75,7 +75,7 @@ func (s *session) hasOtherRestoredNodes(ctx context.Context, target *group) bool
 	if len(restoredIDs) == 0 {
 		return false
 	}
-	reports := s.recorder.listFenceReports(target.id)
+	reports := s.recorder.listAdmissionWaitReports(target.id)
 	return slices.ContainsFunc(s.selectRestoredNodes(ctx, target), func(id uint64) bool {
 		return reports[id].GetFenceReason() != "" && !slices.Contains(restoredIDs, id)
 	})

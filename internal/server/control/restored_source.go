@@ -45,15 +45,15 @@ func (s *session) countBlockedSuspensions(groupID uint64) (count int) {
 // isSourceUnchecked reports whether the move of tracker is suspended, or is about to be.
 func (s *session) isSourceUnchecked(tracker *moveTracker) bool {
 	// The suspension precedes the end of the restore, so the record must be read second.
-	isRestoring := isRestoreInProgress(s.recorder.getProgress(tracker.source.id))
+	isInForcedRecovery := isForcedRecoveryInProgress(s.recorder.getProgress(tracker.source.id))
 	record, _ := s.getMoveSpec(tracker.id)
-	return isRestoring || record.GetIsSuspended()
+	return isInForcedRecovery || record.GetIsSuspended()
 }
 
-// checkMoveAfterRestore ends the running move of record at its destination, or lets it continue.
-func (s *session) checkMoveAfterRestore(tracker *moveTracker, record *clusterpb.MoveRecord) error {
+// checkMoveAfterForcedRecovery ends the running move of record at its destination, or lets it continue.
+func (s *session) checkMoveAfterForcedRecovery(tracker *moveTracker, record *clusterpb.MoveRecord) error {
 	canContinue := record.AbortReason == ""
-	if canContinue && (!record.IsSuspended || isRestoreInProgress(s.recorder.getProgress(tracker.source.id))) {
+	if canContinue && (!record.IsSuspended || isForcedRecoveryInProgress(s.recorder.getProgress(tracker.source.id))) {
 		return s.completeIfActivated(tracker, record)
 	}
 	var err error
@@ -70,7 +70,7 @@ func (s *session) checkMoveAfterRestore(tracker *moveTracker, record *clusterpb.
 			}
 		})
 	} else {
-		err = s.revokeMove(tracker, record, cmp.Or(record.AbortReason, catalog.RestoreAbortReason))
+		err = s.revokeMove(tracker, record, cmp.Or(record.AbortReason, catalog.ForcedRecoveryAbortReason))
 	}
 	if err == nil {
 		notify.Wake(tracker.source.wakeup)

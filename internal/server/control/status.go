@@ -108,8 +108,8 @@ func (s *session) addMissingPartitions(statuses []*bulkmoverpb.GroupStatus, grou
 	}
 }
 
-// addRestoreConflicts adds what each group has yet to report, and the partitions that it may not serve.
-func (s *session) addRestoreConflicts(statuses []*bulkmoverpb.GroupStatus) {
+// addForcedRecoveryConflicts adds what each group has yet to report, and the partitions that it may not serve.
+func (s *session) addForcedRecoveryConflicts(statuses []*bulkmoverpb.GroupStatus) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	unreportedIDs, keptCopies := s.listUnreportedGroups(), map[uint64]string{}
@@ -176,12 +176,12 @@ func (s *Service) GetStatus(
 		refreshes.Go(func() {
 			poll := target.waitForPoll(refreshContext, minStartTime)
 			polls[index] = poll
-			status.Groups[index] = current.recorder.addFenceReasons(current.buildGroupStatus(target, poll))
+			status.Groups[index] = current.recorder.addAdmissionWaitReasons(current.buildGroupStatus(target, poll))
 		})
 	}
 	refreshes.Wait()
 	current.addMissingPartitions(status.Groups, groups, polls)
-	current.addRestoreConflicts(status.Groups)
+	current.addForcedRecoveryConflicts(status.Groups)
 	status.Moves, status.LoadHistory = current.listMoves(ctx, 0), current.getHistory(request.GetHistoryGroup())
 	if current.ctx.Err() != nil {
 		return nil, current.newEndedRefusal()

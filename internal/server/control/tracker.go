@@ -143,7 +143,7 @@ func (s *session) reconcileMove(tracker *moveTracker, record *clusterpb.MoveReco
 		return s.deliverPendingAbort(tracker, record, spec)
 	}
 	if isRunning(record) && s.isSourceUnchecked(tracker) {
-		return s.checkMoveAfterRestore(tracker, record)
+		return s.checkMoveAfterForcedRecovery(tracker, record)
 	}
 	outgoing, err := s.pollMove(tracker, record)
 	switch {

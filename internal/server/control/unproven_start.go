@@ -85,7 +85,7 @@ func (s *session) compareWaitingLogs(target *group) error {
 	if hasReported(record, startID) {
 		return nil
 	}
-	voters, reports, knownLogCount := listVoters(record), s.recorder.listFenceReports(target.id), 0
+	voters, reports, knownLogCount := listVoters(record), s.recorder.listAdmissionWaitReports(target.id), 0
 	for _, voter := range voters {
 		if report, isFenced := reports[voter.Id]; isFenced && report.HighestOperationId != nil &&
 			report.GetHighestOperationId() <= record.GetLastId() {

@@ -143,7 +143,7 @@ func TestRestoredGroupNeverServesAPartitionThatAnotherGroupOwns(t *testing.T) {
 				c.restoreGroup(2, func() {})
 			}
 			c.resumeGroup(2)
-			c.waitForRestore(1)
+			c.waitForForcedRecovery(1)
 			c.requireQuarantined("p", 1, 2)
 			c.waitForConflict(1, "stopped serving 1 of")
 		})

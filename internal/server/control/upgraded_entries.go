@@ -20,7 +20,7 @@ func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupS
 		return nil
 	}
 	// The disks of a group that is being restored can have partitions that were dropped since.
-	isRestoring := status.RestoreCount < s.recorder.getProgress(target.id).RestoreCount
+	isInForcedRecovery := status.RestoreCount < s.recorder.getProgress(target.id).RestoreCount
 	var quarantines []*clusterpb.QuarantinePartition
 	err := s.runTransaction(func(changes *changeSet) error {
 		if s.removedGroupIDs[target.id] {
@@ -33,7 +33,7 @@ func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupS
 				// The records can have forgotten its creation, or have sent its drop to a former owner.
 				quarantines = append(quarantines, &clusterpb.QuarantinePartition{Partition: name, OperationId: id})
 			case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
-			case entry.Group == target.id && id < entry.OperationId && !isRestoring:
+			case entry.Group == target.id && id < entry.OperationId && !isInForcedRecovery:
 				changes.editEntry(entry).ServedOperationId = id
 			case entry.Group != target.id && id > entry.OperationId && owned.Epoch > entry.Epoch &&
 				s.openMoveIDByPartition[name] != id:
@@ -44,7 +44,7 @@ func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupS
 		if len(changes.entries) > 0 && s.entryChangedAt.After(startTime) {
 			return fmt.Errorf("the directory has changed during the poll of group %d", target.id)
 		}
-		if !isRestoring && len(quarantines) == 0 {
+		if !isInForcedRecovery && len(quarantines) == 0 {
 			changes.editGroup(target.record).HasCheckedEntries = true
 		}
 		return nil

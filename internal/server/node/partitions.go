@@ -52,7 +52,7 @@ func (s peerServer) DescribePartitions(
 	if err := s.replica.ConfirmLeader(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.replica.CheckNotRestoring(); err != nil {
+	if err := s.replica.CheckNoForcedRecovery(); err != nil {
 		return nil, err
 	}
 	if request.Partition != "" {

@@ -45,18 +45,18 @@ func checkLogState(state *clusterpb.LogState, acknowledged *clusterpb.Acknowledg
 }
 
 // checkLostState returns errLostState if a peer, the sync marker or the control group shows that this replica has
-// acknowledged more than its log holds, or that its ID was removed. It returns errRestoreAccepted if an operator has
+// acknowledged more than its log holds, or that its ID was removed. It returns errForcedRecoveryAccepted if an operator has
 // accepted that.
 func (r *Replica) checkLostState() error {
 	// A damaged log goes to rejoin, which tries its repair first.
-	restoreError := r.classifyObservedRestore()
-	if errors.Is(restoreError, errRestoreAccepted) && r.logDamage == nil {
+	restoreError := r.classifyObservedForcedRecovery()
+	if errors.Is(restoreError, errForcedRecoveryAccepted) && r.logDamage == nil {
 		return restoreError
 	}
 	// The metadata is read first: the log can only have advanced since it was recorded.
 	metadata := r.peers.getMetadata()
 	if metadata.Fence != nil {
-		return storedFenceError{metadata.Fence}
+		return storedExclusionError{metadata.Fence}
 	}
 	if r.logDamage != nil {
 		return fmt.Errorf("%w: %w", errLostState, r.logDamage)
@@ -74,7 +74,7 @@ func (r *Replica) checkLostState() error {
 	// A replica's first catalog lists it, so a later membership without it is a removal.
 	hasCatalog := r.getAppliedIndex() > 0
 	if own := catalog.FindMember(r.peers.getMembers(), r.config.NodeID); hasCatalog && own.GetReplicaId() != metadata.ReplicaId {
-		if metadata.AcceptedRestore != nil && own.GetVoter() {
+		if metadata.AcceptedRecovery != nil && own.GetVoter() {
 			return otherReplicaIDError{own.ReplicaId}
 		}
 		return fmt.Errorf("%w: replica %x is no longer a member", errLostState, metadata.ReplicaId)

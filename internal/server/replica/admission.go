@@ -27,7 +27,7 @@ func newReplicaID(nodeID uint64) uint64 { return nodeID<<32 | uint64(rand.Uint32
 
 // waitForAdmission returns once the replica may take part in Raft. That needs three things. Neither a peer nor the
 // control group has seen the replica acknowledge more than its log now holds, as after a restore from a backup.
-// The log is proven, or enough nodes answer to make up for that; see logProof.
+// The log is proven, or enough nodes answer to make up for that; see logValidationState.
 // And the replica has a log, has formed a new group, or has been added as a learner.
 func (r *Replica) waitForAdmission(ctx context.Context) error {
 	loggedAt := time.Now()
@@ -36,8 +36,8 @@ func (r *Replica) waitForAdmission(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if reported := r.control.fenceReason.Load(); reported != nil && *reported != waitReason {
-			r.control.fenceReason.Store(nil)
+		if reported := r.control.admissionWaitReason.Load(); reported != nil && *reported != waitReason {
+			r.control.admissionWaitReason.Store(nil)
 		}
 		if waitReason == "" {
 			// The metadata's UncheckedStart, and a term from skipToUnusedTerm, must be durable before any Raft message.
@@ -55,7 +55,7 @@ func (r *Replica) waitForAdmission(ctx context.Context) error {
 
 // reportWait shows waitReason in the cluster's status, which also permits an operator to accept a restore.
 func (r *Replica) reportWait(waitReason string) string {
-	r.control.fenceReason.Store(&waitReason)
+	r.control.admissionWaitReason.Store(&waitReason)
 	return waitReason
 }
 
@@ -121,7 +121,7 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 // tryAdmission makes one attempt of waitForAdmission. waitReason is empty if the replica is admitted.
 func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err error) {
 	members := r.peers.getMembers()
-	if err := r.forgetLostRestore(members); err != nil {
+	if err := r.resetLostForcedRecovery(members); err != nil {
 		return "", err
 	}
 	// The answers are read first, so that checkLostState sees the acknowledged states that came with them.
@@ -145,7 +145,7 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 func (r *Replica) prepareLog(
 	ctx context.Context, members []*clusterpb.Member, answers peerAnswers,
 ) (waitReason string, err error) {
-	if r.getAppliedIndex() == 0 && r.peers.forgetLostGroup() {
+	if r.getAppliedIndex() == 0 && r.peers.resetMembershipToSeeds() {
 		return "every voter has lost its log", r.saveMetadata()
 	}
 	isChecked, initialMembers := r.control.isChecked.Load(), r.peers.getMetadata().InitialMembers
@@ -198,17 +198,17 @@ func (r *Replica) resumeLog(answers peerAnswers) (waitReason string, err error) 
 		waitReason = fmt.Sprintf(
 			"a disk of the group is old: the control group saw index %d committed, and the logs end at %d",
 			committedIndex, lastIndex)
-		r.control.fenceReason.Store(&waitReason)
+		r.control.admissionWaitReason.Store(&waitReason)
 		return waitReason, nil
 	}
-	var isRestoring bool
-	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { isRestoring = r.isRestoring(current) })
+	var isInForcedRecovery bool
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { isInForcedRecovery = r.isInForcedRecovery(current) })
 	if index := r.findUnappliedMemberChange(); index > 0 {
 		if err := r.raiseCommitIndex(index); err != nil {
 			return "", err
 		}
 	}
-	if answers.absentNodeID != 0 || isRestoring || !r.proof.isProven.Load() {
+	if answers.absentNodeID != 0 || isInForcedRecovery || !r.proof.isProven.Load() {
 		return "", r.skipToUnusedTerm()
 	}
 	return "", nil

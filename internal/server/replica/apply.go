@@ -97,8 +97,8 @@ func (r *Replica) getAppliedPosition() *clusterpb.LogPosition {
 	return &clusterpb.LogPosition{Index: r.appliedIndex, Term: r.appliedTerm}
 }
 
-// restoreSnapshot replaces the catalog with a snapshot that is durable in the log.
-func (r *Replica) restoreSnapshot(snapshot *raftpb.Snapshot) error {
+// installSnapshot replaces the catalog with a snapshot that is durable in the log.
+func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) error {
 	restored, err := catalog.Decode(snapshot.GetData())
 	if err != nil {
 		return err

@@ -68,5 +68,5 @@ func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
 	if err := r.log.Reset(snapshot, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(1))}); err != nil {
 		return err
 	}
-	return r.restoreSnapshot(snapshot)
+	return r.installSnapshot(snapshot)
 }

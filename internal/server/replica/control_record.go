@@ -30,8 +30,8 @@ type controlRecord struct {
 	// isChecked is set once the log that this replica started with is known to include all that progress records.
 	// The replica reports no progress until then: a report would overwrite the record that it is compared with.
 	isChecked atomic.Bool
-	// fenceReason says why the replica may not vote or answer; nil if nothing fences it.
-	fenceReason atomic.Pointer[string]
+	// admissionWaitReason says why the replica may not vote or answer; nil if nothing fences it.
+	admissionWaitReason atomic.Pointer[string]
 }
 
 // getIncarnation returns a value that differs between groups that were formed separately, or 0 for no members.
@@ -63,17 +63,17 @@ func (r *Replica) recordStart() error {
 func (r *Replica) runControlCalls(ctx context.Context) {
 	var summary logSummary
 	_ = notify.RunPeriodically(ctx, controlCallInterval, func() error {
-		fenceReason := r.control.fenceReason.Load()
-		if r.config.GetGroupProgress == nil || r.control.isChecked.Load() && fenceReason == nil {
+		admissionWaitReason := r.control.admissionWaitReason.Load()
+		if r.config.GetGroupProgress == nil || r.control.isChecked.Load() && admissionWaitReason == nil {
 			return nil
 		}
 		request := &clusterpb.GetGroupProgressRequest{
 			Group: r.config.Group, NodeId: r.config.NodeID, Incarnation: r.getIncarnation(),
 			RestoreCount: r.peers.restoreCount, IsLogUnproven: !r.proof.isProven.Load() && !r.IsRunning(),
 		}
-		if fenceReason != nil {
+		if admissionWaitReason != nil {
 			summary = r.summarizeLog(summary)
-			request.FenceReason, request.LogEnd, request.LogNodeIds = *fenceReason, summary.end, summary.nodeIDs
+			request.FenceReason, request.LogEnd, request.LogNodeIds = *admissionWaitReason, summary.end, summary.nodeIDs
 			request.Registry, request.WitnessedIndexes = summary.registry, summary.witnessedIndexes
 			request.MayLackEntries = r.peers.getMetadata().Fence != nil || r.proof.isWaitingForVoter.Load()
 			if r.isWaitingForProof() {
@@ -118,7 +118,7 @@ func (r *Replica) checkControlRecord() error {
 	if progress == nil || r.control.isChecked.Load() {
 		return nil
 	}
-	if err := r.classifyObservedRestore(); err != nil {
+	if err := r.classifyObservedForcedRecovery(); err != nil {
 		return err
 	}
 	if err := checkStart(r.peers.getMetadata(), progress); err != nil {

@@ -158,7 +158,7 @@ func TestRestoredLeaderRefusesRequestsUntilItsEpochsAreFenced(t *testing.T) {
 	if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_UNAVAILABLE {
 		t.Errorf("before the fence, the request gets %v; expected a refusal as unavailable", err)
 	}
-	fence := &clusterpb.Command_FenceStaleEpochs{FenceStaleEpochs: &clusterpb.FenceStaleEpochs{RestoreCount: 1}}
+	fence := &clusterpb.Command_ApplyDirectoryOwnership{ApplyDirectoryOwnership: &clusterpb.ApplyDirectoryOwnership{RestoreCount: 1}}
 	applyCommand(t, r, 2, &clusterpb.Command{Kind: fence})
 	if _, err := r.admitRequest(Leadership{IsLeader: true}, "p", resolve); !errors.Is(err, errors.ErrUnsupported) {
 		t.Errorf("after the fence, the request gets %v; expected the catalog's answer", err)

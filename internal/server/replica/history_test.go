@@ -30,8 +30,8 @@ func TestMembershipOfAbandonedHistoryIsNotAdopted(t *testing.T) {
 	abandoned[0].ReplicaId++
 	receiveMembers(t, r, abandoned, 200, 3)
 	r.peers.observeRestoreCount(1, true)
-	if err := r.adoptRestore(); !errors.Is(err, ErrReopen) {
-		t.Fatalf("adoptRestore returned %v; expected %v", err, ErrReopen)
+	if err := r.adoptForcedRecovery(); !errors.Is(err, ErrReopen) {
+		t.Fatalf("adoptForcedRecovery returned %v; expected %v", err, ErrReopen)
 	}
 	r, _ = reopenAfterCrash(t, r, fs)
 	requireNoError(t, r.checkLostState())

@@ -299,7 +299,7 @@ func (l *loop) completeAppends(appended []*raftpb.Message) error {
 	for _, message := range appended {
 		if snapshot := message.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
 			l.failPendingProposals(func(*proposal) bool { return true }, errOutcomeUnknown)
-			if err := l.restoreSnapshot(snapshot); err != nil {
+			if err := l.installSnapshot(snapshot); err != nil {
 				return err
 			}
 			l.logger.Info("restored a catalog snapshot", "index", l.appliedIndex)

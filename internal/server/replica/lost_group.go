@@ -7,9 +7,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// forgetLostGroup returns to the seeds if every voter runs without the log that it had, and reports whether it did. A
-// node without a log calls it. What it has learned from a former survivor would otherwise prevent the group's rebuild.
-func (p *peerSet) forgetLostGroup() bool {
+// resetMembershipToSeeds returns to the seeds if every voter runs without the log that it had, and reports whether it did. A
+// node without a log calls it. Stale metadata.Members would block formGroup.
+func (p *peerSet) resetMembershipToSeeds() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	canHaveLog := func(member *clusterpb.Member) bool {
@@ -28,29 +28,29 @@ func (p *peerSet) forgetLostGroup() bool {
 	return true
 }
 
-// knowsNoGroup reports whether status is that of a node without a log that belongs to no incarnation of its group.
-func knowsNoGroup(status *clusterpb.ReplicaStatus) bool {
+// isUninitialized reports whether status is that of a node without a log that belongs to no incarnation of its group.
+func isUninitialized(status *clusterpb.ReplicaStatus) bool {
 	return status.LastLogIndex == 0 && len(status.InitialMembers) == 0
 }
 
-// forgetLostRestore discards the restore that a node without a log has adopted from a lost group, and then returns
+// resetLostForcedRecovery discards the restore that a node without a log has adopted from a lost group, and then returns
 // ErrReopen. It waits until every member has forgotten that group, so that none passes the restore on again.
-func (r *Replica) forgetLostRestore(members []*clusterpb.Member) error {
-	if r.peers.restoreCount == 0 || !knowsNoGroup(r.GetStatus()) {
+func (r *Replica) resetLostForcedRecovery(members []*clusterpb.Member) error {
+	if r.peers.restoreCount == 0 || !isUninitialized(r.GetStatus()) {
 		return nil
 	}
 	for _, member := range members {
 		known := r.peers.getPeer(member.NodeId)
-		if member.NodeId != r.config.NodeID && (!known.isLive || !knowsNoGroup(known.status)) {
+		if member.NodeId != r.config.NodeID && (!known.isLive || !isUninitialized(known.status)) {
 			return nil
 		}
 	}
 	metadata := r.peers.getMetadata()
-	metadata.RestoreCount, metadata.AcceptedRestore, metadata.RestoredNodeIds = 0, nil, nil
+	metadata.RestoreCount, metadata.AcceptedRecovery, metadata.RestoredNodeIds = 0, nil, nil
 	return cmp.Or(writeMetadata(r.log, metadata), ErrReopen)
 }
 
-// isFromForgottenGroup reports whether the members in status can be those that forgetLostGroup has discarded.
+// isFromForgottenGroup reports whether the members in status can be those that resetMembershipToSeeds has discarded.
 func (p *peerSet) isFromForgottenGroup(status *clusterpb.ReplicaStatus) bool {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()

@@ -70,15 +70,15 @@ type peerSet struct {
 
 	mutex sync.RWMutex
 	// highestRestoreCount is the highest that a peer or the control group has reported.
-	highestRestoreCount uint64
-	isRestoreInProgress bool
-	restoredNodeIDs     []uint64
+	highestRestoreCount        uint64
+	isForcedRecoveryInProgress bool
+	restoredNodeIDs            []uint64
 	// metadata is what the replica stores with its log. Its members are the newest heard of, or the seeds.
 	metadata *clusterpb.ReplicaMetadata
 	// membersPosition is the latest committed entry known to have those members; nil for the seeds. It is immutable.
 	// Positions are ordered by term first, so the history after a restore supersedes the abandoned one.
 	membersPosition *clusterpb.LogPosition
-	// hasForgottenGroup is set by forgetLostGroup.
+	// hasForgottenGroup is set by resetMembershipToSeeds.
 	hasForgottenGroup bool
 	// addresses also keeps the nodes that have left members, because the local log can be behind.
 	addresses map[uint64]clusterpb.PeerAddress
@@ -283,7 +283,7 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 		metadata.UnprovenStartId = max(metadata.UnprovenStartId, other.UnprovenStartId)
 	})
 	// An accepted restore invalidates all earlier knowledge, so only replicas with equal restore counts share any.
-	if !knowsNoGroup(other) {
+	if !isUninitialized(other) {
 		p.observeRestoreCount(other.RestoreCount, other.RestoreInProgress, other.RestoredNodeIds...)
 	}
 	if other.RestoreCount != p.restoreCount {

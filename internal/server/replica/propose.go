@@ -107,7 +107,7 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 	if !leader.IsLeader {
 		return move.Result{}, r.NewNotLeaderError()
 	}
-	if err := r.CheckNotRestoring(); err != nil && catalog.IsMoveCommand(command) {
+	if err := r.CheckNoForcedRecovery(); err != nil && catalog.IsMoveCommand(command) {
 		return move.Result{}, err
 	}
 	switch kind := command.Kind.(type) {
@@ -120,17 +120,17 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 	return r.propose(ctx, command, leader.Term, nil)
 }
 
-// CheckNotRestoring returns a refusal while the catalog can still own partitions at stale epochs.
-func (r *Replica) CheckNotRestoring() (refusal error) {
+// CheckNoForcedRecovery returns a refusal while the catalog can still own partitions at stale epochs.
+func (r *Replica) CheckNoForcedRecovery() (refusal error) {
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		if r.isRestoring(current) {
-			refusal = r.newRestoringRefusal()
+		if r.isInForcedRecovery(current) {
+			refusal = r.newForcedRecoveryRefusal()
 		}
 	})
 	return refusal
 }
 
-func (r *Replica) newRestoringRefusal() error {
+func (r *Replica) newForcedRecoveryRefusal() error {
 	return bulkmoverpb.NewUnavailable(
 		"group %d was restored from old disks, and has not fenced its stale epochs yet", r.config.Group)
 }
@@ -145,8 +145,8 @@ func (r *Replica) admitRequest(
 	var local *move.StoreReplica
 	var err error
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		if owned, err = resolve(current, name); r.isRestoring(current) {
-			err = r.newRestoringRefusal()
+		if owned, err = resolve(current, name); r.isInForcedRecovery(current) {
+			err = r.newForcedRecoveryRefusal()
 		}
 		local = r.moves.GetCopy(owned.StoreID)
 	})

@@ -110,7 +110,7 @@ type Replica struct {
 	scrubber *scrub.Scrubber
 	peers    *peerSet
 	control  controlRecord
-	proof    logProof
+	proof    logValidationState
 	sender   *transport.RaftSender
 
 	// stopped is closed when the Raft loop has ended or will never start.
@@ -193,7 +193,7 @@ func Open(config Config) (*Replica, error) {
 	r.scrubber = scrub.New(r.moves, moveConfig, config.ScrubInterval, r.fetchGroupAddress)
 	snapshot, err := r.log.Snapshot()
 	if err == nil && snapshot.GetMetadata().GetIndex() > 0 {
-		err = r.restoreSnapshot(snapshot)
+		err = r.installSnapshot(snapshot)
 	}
 	if err == nil {
 		err = r.measureDisk()
@@ -242,7 +242,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.leadership.Store(&Leadership{})
 	r.stopped.Close()
 	r.moves.NotifyChange()
-	return r.runFenced(ctx, err)
+	return r.runExcluded(ctx, err)
 }
 
 func (r *Replica) runAdmitted(ctx context.Context) error {
@@ -261,7 +261,7 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return r.runLeadershipRule(ctx) })
 	workers.Go(func() error { r.moves.Run(ctx); return nil })
 	workers.Go(func() error { return r.scrubber.RunScrub(ctx) })
-	workers.Go(func() error { return r.scrubber.RunRestores(ctx) })
+	workers.Go(func() error { return r.scrubber.RunRangeRepairs(ctx) })
 	workers.Go(func() error { return r.runDiskMeasurement(ctx) })
 	workers.Go(func() error { return r.runEarlyStoreRemoval(ctx) })
 	return workers.Wait()
@@ -323,7 +323,7 @@ func (r *Replica) newRedirect(nodeID uint64) error {
 	if route.LeaderAddress != "" {
 		message = fmt.Sprintf("node %d does not serve this request; send it to %s",
 			r.config.NodeID, route.LeaderAddress)
-	} else if reason := r.control.fenceReason.Load(); reason != nil {
+	} else if reason := r.control.admissionWaitReason.Load(); reason != nil {
 		message += "; that node is fenced: " + *reason
 	}
 	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "%s", message)

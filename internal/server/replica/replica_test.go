@@ -200,7 +200,7 @@ func TestUnreadableLogReopensTheReplica(t *testing.T) {
 	requireNoError(t, err)
 	err = <-startLoop(t, raftLoop)
 	if !errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errLostState) ||
-		!errors.Is(r.runFenced(t.Context(), err), ErrReopen) {
+		!errors.Is(r.runExcluded(t.Context(), err), ErrReopen) {
 		t.Errorf("the loop returns %v; expected a read error that reopens the replica", err)
 	}
 }

@@ -53,8 +53,8 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	hardState, _, _ := r.log.InitialState() // It cannot fail.
 	status.Term = hardState.GetTerm()
 	status.NewestMembers, status.NewestMembersPosition = r.peers.getNewestMembers()
-	status.Fenced, status.RestoreInProgress = metadata.Fence != nil, metadata.AcceptedRestore != nil
-	if reason := r.control.fenceReason.Load(); reason != nil {
+	status.Fenced, status.RestoreInProgress = metadata.Fence != nil, metadata.AcceptedRecovery != nil
+	if reason := r.control.admissionWaitReason.Load(); reason != nil {
 		status.Node.FenceReason = *reason
 	}
 	// These stores can belong to another history, so no log may be truncated on their account.

@@ -107,7 +107,7 @@ func TestRestoredSnapshotIsNotReportedAsTruncation(t *testing.T) {
 	snapshot, err := newSnapshot(catalog.New(newVoters(3)), 100, 1)
 	requireNoError(t, err)
 	requireNoError(t, r.log.Reset(snapshot, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(100))}))
-	requireNoError(t, r.restoreSnapshot(snapshot))
+	requireNoError(t, r.installSnapshot(snapshot))
 	if status := r.GetStatus(); status.AppliedIndex != 100 || status.TruncatedIndex != 0 {
 		t.Errorf("the applied index is %d and the truncated index %d; expected 100 and 0",
 			status.AppliedIndex, status.TruncatedIndex)

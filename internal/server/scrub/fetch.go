@@ -16,7 +16,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-// exporter is a copy of the partition from which a restore can request chunks.
+// exporter is a copy of the partition from which a range repair can request chunks.
 type exporter struct {
 	address clusterpb.PeerAddress
 	storeID uint64
@@ -32,17 +32,17 @@ type exporter struct {
 	committedSummary *clusterpb.Summary
 }
 
-// fetchMissingRanges adds chunks until restore lacks nothing. A chunk ends before its exporter's first damaged block,
-// and another copy continues there. If none can, the restore's range ends before that key.
+// fetchMissingRanges adds chunks until repair lacks nothing. A chunk ends before its exporter's first damaged block,
+// and another copy continues there. If none can, the range repair's range ends before that key.
 func (s *Scrubber) fetchMissingRanges(
-	ctx context.Context, local storeCopy, restore *partition.Restore, older *olderCopies,
+	ctx context.Context, local storeCopy, rangeRepair *partition.RangeRepair, older *olderCopies,
 ) error {
 	peers := local.listPeerExporters(ctx)
 	exporters := append(slices.Clip(peers), exporter{address: s.config.Address, storeID: local.GetID()})
-	for chunkCount := 1; len(restore.ListMissingRanges()) > 0; chunkCount++ {
-		err := s.fetchNextChunk(ctx, local, restore, exporters, older)
+	for chunkCount := 1; len(rangeRepair.ListMissingRanges()) > 0; chunkCount++ {
+		err := s.fetchNextChunk(ctx, local, rangeRepair, exporters, older)
 		if _, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); isUnreadable {
-			if hasRange, err := restore.TruncateToFetchedRange(); err != nil {
+			if hasRange, err := rangeRepair.TruncateToFetchedRange(); err != nil {
 				return err
 			} else if hasRange {
 				break
@@ -51,13 +51,13 @@ func (s *Scrubber) fetchMissingRanges(
 		if err != nil {
 			return err
 		}
-		if chunkCount >= maxRestoreChunkCount {
-			restore.TruncateRange()
+		if chunkCount >= maxRangeRepairChunkCount {
+			rangeRepair.TruncateRange()
 		}
 	}
 	// The copy's own chunks add no record. They would stop it from serving until a peer can confirm its rescan.
 	if !older.isUsed && local.isOnlyServingCopy(peers) {
-		return fmt.Errorf("no replica has the records apart from this one: %w", &move.UnreadableKeyError{NextKey: restore.GetEnd()})
+		return fmt.Errorf("no replica has the records apart from this one: %w", &move.UnreadableKeyError{NextKey: rangeRepair.GetEnd()})
 	}
 	return nil
 }
@@ -70,25 +70,25 @@ func (c storeCopy) isOnlyServingCopy(peers []exporter) bool {
 		!slices.ContainsFunc(peers, func(peer exporter) bool { return peer.isComplete })
 }
 
-// olderCopies is one restore's use of the peers that await a repair, and of the source of the last move. Their chunks
+// olderCopies is one range repair's use of the peers that await a repair, and of the source of the last move. Their chunks
 // fail to apply if the change index does not reach back to them, or if a key written since is damaged.
 type olderCopies struct{ isAllowed, isUsed bool }
 
 // fetchNextChunk adds the first missing chunk from one of exporters, or else from an older copy.
 func (s *Scrubber) fetchNextChunk(
-	ctx context.Context, local storeCopy, restore *partition.Restore, exporters []exporter, older *olderCopies,
+	ctx context.Context, local storeCopy, rangeRepair *partition.RangeRepair, exporters []exporter, older *olderCopies,
 ) error {
-	missing := restore.ListMissingRanges()[0]
-	err := local.fetchChunk(ctx, restore, missing, exporters)
+	missing := rangeRepair.ListMissingRanges()[0]
+	err := local.fetchChunk(ctx, rangeRepair, missing, exporters)
 	if err == nil || !older.isAllowed {
 		return err
 	}
-	if local.fetchChunk(ctx, restore, missing, local.listRepairingExporters(ctx)) == nil {
+	if local.fetchChunk(ctx, rangeRepair, missing, local.listRepairingExporters(ctx)) == nil {
 		older.isUsed = true
 		return nil
 	}
 	sources := local.listSourceExporters(ctx, s.findPartition(local.GetID()))
-	if sourceErr := local.fetchChunk(ctx, restore, missing, sources); sourceErr != nil {
+	if sourceErr := local.fetchChunk(ctx, rangeRepair, missing, sources); sourceErr != nil {
 		return fmt.Errorf("no replica has the records from key %q on: %w; the source of the last move: %w",
 			missing.Start, err, sourceErr)
 	}
@@ -162,10 +162,10 @@ func (c storeCopy) listKeptCopies(
 	return sources
 }
 
-// fetchChunk adds the start of keyRange to restore, from the first of exporters that can read it. If none can, and
+// fetchChunk adds the start of keyRange to repair, from the first of exporters that can read it. If none can, and
 // some have damage there, the error includes the *move.UnreadableKeyError with the lowest next key.
 func (c storeCopy) fetchChunk(
-	ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, exporters []exporter,
+	ctx context.Context, rangeRepair *partition.RangeRepair, keyRange *clusterpb.KeyRange, exporters []exporter,
 ) error {
 	if len(exporters) == 0 {
 		return errors.New("no copy is reachable")
@@ -173,7 +173,7 @@ func (c storeCopy) fetchChunk(
 	var errs []error
 	var nearest *move.UnreadableKeyError
 	for _, from := range exporters {
-		err := c.fetchChunkFrom(ctx, restore, keyRange, from)
+		err := c.fetchChunkFrom(ctx, rangeRepair, keyRange, from)
 		switch unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err); {
 		case err == nil:
 			return nil
@@ -190,7 +190,7 @@ func (c storeCopy) fetchChunk(
 }
 
 func (c storeCopy) fetchChunkFrom(
-	ctx context.Context, restore *partition.Restore, keyRange *clusterpb.KeyRange, from exporter,
+	ctx context.Context, rangeRepair *partition.RangeRepair, keyRange *clusterpb.KeyRange, from exporter,
 ) error {
 	request := &clusterpb.ExportRequest{
 		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Range{Range: keyRange},
@@ -198,16 +198,16 @@ func (c storeCopy) fetchChunkFrom(
 		ReportsDamage: !from.isUnverified, OmitsDamage: from.isUnverified, FromSuperseded: from.isSuperseded,
 	}
 	if from.activatedIndex == 0 && !from.isUnverified {
-		request.MinIndex = restore.GetMinIndex()
+		request.MinIndex = rangeRepair.GetMinIndex()
 	}
 	response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, from.address, request,
-		restoreExportTimeout)
+		rangeRepairExportTimeout)
 	if err != nil {
 		return err
 	}
 	if response.Transfer == nil {
 		if from.activatedIndex == 0 {
-			if isAdded, err := restore.AddOverlay(response.NewerRecords, response.State); isAdded || err != nil {
+			if isAdded, err := rangeRepair.AddOverlay(response.NewerRecords, response.State); isAdded || err != nil {
 				return err
 			}
 		}
@@ -229,7 +229,7 @@ func (c storeCopy) fetchChunkFrom(
 		}
 		state = &clusterpb.StoreState{AppliedIndex: from.activatedIndex}
 	}
-	return c.UseStagedFiles(func(getPath move.PathFunc) error { return restore.AddChunk(chunk, state, getPath) })
+	return c.UseStagedFiles(func(getPath move.PathFunc) error { return rangeRepair.AddChunk(chunk, state, getPath) })
 }
 
 func (c storeCopy) stageFile(ctx context.Context, holder clusterpb.PeerAddress, file *clusterpb.File) error {
@@ -238,7 +238,7 @@ func (c storeCopy) stageFile(ctx context.Context, holder clusterpb.PeerAddress, 
 	}, new(atomic.Uint64))
 }
 
-// releaseChunkFile frees a restore's file in staging and at its exporter, which otherwise frees it after a timeout.
+// releaseChunkFile frees a range repair's file in staging and at its exporter, which otherwise frees it after a timeout.
 func (c storeCopy) releaseChunkFile(ctx context.Context, address clusterpb.PeerAddress, file *clusterpb.File) {
 	c.config.Staging.MarkApplied(c.GetID(), file)
 	_, _ = transfer.CallOnce[*bulkmoverpb.Empty](ctx, c.config.CallPeer, address,

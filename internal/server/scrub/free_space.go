@@ -8,7 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 )
 
-// trimTimeout bounds the wait for a copy that is busy, as in a write stall, so that it delays no other store's restore.
+// trimTimeout bounds the wait for a copy that is busy, as in a write stall, so that it delays no other store's range repair.
 const trimTimeout = time.Second
 
 // removeUnlistedFiles frees what a crash has left in a usable store. Until the catalog is current, the store can

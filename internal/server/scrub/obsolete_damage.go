@@ -12,7 +12,7 @@ import (
 // obsoleteCheckDelayFactor is the delay after a check, as a multiple of its duration. A check reads the whole store.
 const obsoleteCheckDelayFactor = 4
 
-// requestObsoleteCheck does nothing while another check runs. The next failed restore asks again.
+// requestObsoleteCheck does nothing while another check runs. The next failed range repair asks again.
 func (s *Scrubber) requestObsoleteCheck(local storeCopy) {
 	select {
 	case s.obsoleteChecks <- local:
@@ -21,7 +21,7 @@ func (s *Scrubber) requestObsoleteCheck(local storeCopy) {
 }
 
 // runObsoleteChecks is the last resort for keys that no copy can export: it checks whether the local copy has all of its
-// records without its damaged blocks. If so, the next restore can fetch those keys from that copy. If not,
+// records without its damaged blocks. If so, the next repair can fetch those keys from that copy. If not,
 // it tries reconstructDamage.
 func (s *Scrubber) runObsoleteChecks(ctx context.Context) {
 	for {
@@ -30,7 +30,7 @@ func (s *Scrubber) runObsoleteChecks(ctx context.Context) {
 			return
 		case local := <-s.obsoleteChecks:
 			startedAt := time.Now()
-			if err := s.checkDamageIsObsolete(ctx, local); !partition.IsEndedByRestore(err) {
+			if err := s.checkDamageIsObsolete(ctx, local); !partition.IsEndedByRangeRepair(err) {
 				_ = notify.Sleep(ctx, obsoleteCheckDelayFactor*time.Since(startedAt))
 			}
 		}

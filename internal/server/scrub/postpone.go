@@ -9,13 +9,13 @@ import (
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-var errRestorePostponed = errors.New("the restore is postponed until another replica has been rescanned and serves the partition")
+var errRangeRepairPostponed = errors.New("the restore is postponed until another replica has been rescanned and serves the partition")
 
-// mustPostponeRestore reports whether the copy is the last that serves its partition, while a majority awaits a rescan and knows of
-// no damage. A restore would stop the whole partition until one of those rescans ends; the damage stops only its own keys.
+// mustPostponeRangeRepair reports whether the copy is the last that serves its partition, while a majority awaits a rescan and knows of
+// no damage. A range repair would stop the whole partition until one of those rescans ends; the damage stops only its own keys.
 //
 // Each rescan either ends or finds damage, and a write that needs a damaged key makes this copy lag. All three end the wait.
-func (s *Scrubber) mustPostponeRestore(ctx context.Context, local storeCopy) bool {
+func (s *Scrubber) mustPostponeRangeRepair(ctx context.Context, local storeCopy) bool {
 	if local.IsLagging() || s.findPartition(local.GetID()).GetState() != catalog.Serving {
 		return false
 	}

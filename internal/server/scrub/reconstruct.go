@@ -11,11 +11,11 @@ import (
 
 // reconstructDamage replaces the ranges that no copy can export, if unverified records of the copies match the digest.
 func (s *Scrubber) reconstructDamage(ctx context.Context, local storeCopy, store *partition.Store) error {
-	restores, err := store.ReconstructDamage(ctx, local.listCandidateSources(ctx, s.findPartition(local.GetID())), s.newReadPacer(local))
-	for _, restore := range restores {
-		applyErr := local.RunTask(ctx, store, func(func()) error { return restore.Apply() })
-		if restore.Close(); applyErr == nil {
-			s.restoredRangeCount.Add(1)
+	rangeRepairs, err := store.ReconstructDamage(ctx, local.listCandidateSources(ctx, s.findPartition(local.GetID())), s.newReadPacer(local))
+	for _, rangeRepair := range rangeRepairs {
+		applyErr := local.RunTask(ctx, store, func(func()) error { return rangeRepair.Apply() })
+		if rangeRepair.Close(); applyErr == nil {
+			s.repairedRangeCount.Add(1)
 			local.getLogger().Warn("no copy could export a damaged key range; it was replaced by records that match the digest")
 		}
 		err = errors.Join(err, applyErr)
@@ -30,8 +30,8 @@ func (c storeCopy) listCandidateSources(
 ) (sources []partition.CandidateSource) {
 	addSource := func(address clusterpb.PeerAddress, storeID uint64, isSuperseded bool) {
 		from := exporter{address: address, storeID: storeID, isUnverified: true, isSuperseded: isSuperseded}
-		sources = append(sources, func(restore *partition.Restore) error {
-			return c.fetchChunkFrom(ctx, restore, restore.ListMissingRanges()[0], from)
+		sources = append(sources, func(rangeRepair *partition.RangeRepair) error {
+			return c.fetchChunkFrom(ctx, rangeRepair, rangeRepair.ListMissingRanges()[0], from)
 		})
 	}
 	var members []clusterpb.PeerAddress

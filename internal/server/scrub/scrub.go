@@ -1,4 +1,4 @@
-// Package scrub reads a node's stores back from the disk, and restores the key ranges that it finds damaged.
+// Package scrub reads a node's stores back from the disk, and repairs the key ranges that it finds damaged.
 package scrub
 
 import (
@@ -36,7 +36,7 @@ const (
 	scrubErrorBackoff      = 5 * time.Second
 )
 
-// Scrubber reads a replica's stored files back from the disk, and restores the key ranges that are found damaged.
+// Scrubber reads a replica's stored files back from the disk, and repairs the key ranges that are found damaged.
 //
 // It reads a store once after the move that brought it, which is the read-back that the source waits for before it
 // deletes its copy. It reads the store back again after any damage, and otherwise at intervals.
@@ -44,14 +44,14 @@ type Scrubber struct {
 	config                       *config
 	interval                     time.Duration
 	periodicLimit, readBackLimit *rate.Limiter
-	// A pass and the restore of the damage that it finds alternate, and each wakes the other.
-	wakeScrub, wakeRestores chan struct{}
+	// A pass and the range repair of the damage that it finds alternate, and each wakes the other.
+	wakeScrub, wakeRangeRepairs chan struct{}
 	// retryTimes postpones each store whose pass has failed, so that it delays no other. Only RunScrub uses it.
 	retryTimes map[uint64]time.Time
 	// obsoleteChecks is unbuffered, and takes a copy that has keys which no copy can export.
 	obsoleteChecks chan storeCopy
 
-	checkedBytes, restoredRangeCount atomic.Uint64
+	checkedBytes, repairedRangeCount atomic.Uint64
 	// readBackPendingBytes and oldestCheckUnixMs are updated each time that the next store is selected.
 	readBackPendingBytes atomic.Uint64
 	oldestCheckUnixMs    atomic.Int64
@@ -64,7 +64,7 @@ type config struct {
 	fetchGroupAddress func(ctx context.Context, groupID uint64) *clusterpb.GroupAddress
 }
 
-// storeCopy is one copy with what its restore needs.
+// storeCopy is one copy with what its range repair needs.
 type storeCopy struct {
 	*move.StoreReplica
 	config *config
@@ -83,7 +83,7 @@ func New(
 		config: &config{moveConfig, copies, fetchGroupAddress}, interval: cmp.Or(interval, DefaultInterval),
 		periodicLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
 		readBackLimit: rate.NewLimiter(readBackBytesPerSecond, periodicScrubBytesPerSecond/16),
-		wakeScrub:     make(chan struct{}, 1), wakeRestores: make(chan struct{}, 1),
+		wakeScrub:     make(chan struct{}, 1), wakeRangeRepairs: make(chan struct{}, 1),
 		retryTimes: map[uint64]time.Time{}, obsoleteChecks: make(chan storeCopy),
 	}
 }
@@ -111,7 +111,7 @@ func (s *Scrubber) findPartition(id uint64) (record *clusterpb.PartitionRecord) 
 func (s *Scrubber) GetStatus() *bulkmoverpb.ScrubStatus {
 	status := &bulkmoverpb.ScrubStatus{
 		ReadBackPendingBytes: s.readBackPendingBytes.Load(), CheckedBytes: s.checkedBytes.Load(),
-		OldestCheckUnixMs: s.oldestCheckUnixMs.Load(), RestoredRangeCount: s.restoredRangeCount.Load(),
+		OldestCheckUnixMs: s.oldestCheckUnixMs.Load(), RestoredRangeCount: s.repairedRangeCount.Load(),
 	}
 	for _, local := range s.listCopies() {
 		if store := partition.GetUsable(local.StoreReplica); store != nil {
@@ -142,7 +142,7 @@ func (s *Scrubber) RunScrub(ctx context.Context) error {
 			continue
 		}
 		if err := s.advanceJob(ctx, job); errors.Is(err, partition.ErrRangeDamaged) {
-			notify.Wake(s.wakeRestores)
+			notify.Wake(s.wakeRangeRepairs)
 		} else if err != nil && ctx.Err() == nil && !errors.Is(err, partition.ErrClosed) {
 			job.local.getLogger().Error("the scrub failed, and will be retried", "error", err)
 			s.retryTimes[job.local.GetID()] = time.Now().Add(scrubErrorBackoff)

@@ -32,7 +32,7 @@ func (s *Store) GetChangeIndexLimit() uint64 {
 	moved := state.Move.GetExporterSummary()
 	switch isAwaitingReadBack := s.isAwaitingReadBack(); {
 	case isAwaitingReadBack && moved != nil && state.Summary.Version > moved.Version:
-		// Until the read-back, a restore may need the writes that the source's copy lacks, however full the disk is.
+		// Until the read-back, a range repair may need the writes that the source's copy lacks, however full the disk is.
 		return s.engine.retainedChangeIndexBytes
 	case isAwaitingReadBack || s.retainsChanges.Load():
 		return s.getRetainedChangeIndexLimit()

@@ -32,8 +32,8 @@ type damagedTables struct {
 	fileNumbers map[uint64]failedOffsets
 	// foundAt is when the latest of them was found.
 	foundAt time.Time
-	// isRestoreFailing is the latest argument of SetRestoreFailing.
-	isRestoreFailing atomic.Bool
+	// isRangeRepairFailing is the latest argument of SetRangeRepairFailing.
+	isRangeRepairFailing atomic.Bool
 }
 
 // Damage lists the parts of a store that its damaged tables make unreadable. The rest of the store is exact.
@@ -96,9 +96,11 @@ func (s *Store) GetDamagedTableCount() int {
 	return len(s.damagedTables.fileNumbers)
 }
 
-// SetRestoreFailing records whether the attempts to restore the damaged tables keep failing. A move to this store
-// waits for its restores until they do.
-func (s *Store) SetRestoreFailing(isFailing bool) { s.damagedTables.isRestoreFailing.Store(isFailing) }
+// SetRangeRepairFailing records whether the attempts to repair the damaged tables keep failing. A move to this store
+// waits for its range repairs until they do.
+func (s *Store) SetRangeRepairFailing(isFailing bool) {
+	s.damagedTables.isRangeRepairFailing.Store(isFailing)
+}
 
 // GetDamageTime returns when a table was last found damaged, or the zero time.
 func (s *Store) GetDamageTime() time.Time {
@@ -135,7 +137,7 @@ func (s *Store) ListDamage() (Damage, error) {
 			damage.IncludesMetadata = true
 			continue
 		}
-		// A restore has cut a virtual table, and may have replaced the keys on either side of it already.
+		// A range repair has cut a virtual table, and may have replaced the keys on either side of it already.
 		if runBytes == 0 || runBytes >= maxDamagedRunBytes || table.Virtual {
 			runStart, runBytes = decodeDataKey(table.Smallest.UserKey), 0
 		}

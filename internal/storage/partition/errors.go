@@ -12,6 +12,6 @@ var (
 	// ErrDamaged marks an error after which the store must be replaced.
 	ErrDamaged = move.ErrDamaged
 	// ErrRangeDamaged marks an error that was caused by one damaged table. The store stays exact outside that table's
-	// key range, which ListDamage returns and a Restore replaces.
+	// key range, which ListDamage returns and a RangeRepair replaces.
 	ErrRangeDamaged = move.ErrRangeDamaged
 )

@@ -37,8 +37,8 @@ func (s *testStore) reopenStore() *testStore {
 	return s.reopenWithInjector(func(errorfs.Op) error { return nil })
 }
 
-// restoreKnownDamage restores every range that ListDamage returns.
-func (s *testStore) restoreKnownDamage(exporters ...*testStore) {
+// repairKnownDamage repairs every range that ListDamage returns.
+func (s *testStore) repairKnownDamage(exporters ...*testStore) {
 	s.t.Helper()
 	damage, err := s.ListDamage()
 	requireNoError(s.t, err)
@@ -56,7 +56,7 @@ func TestRestoreKeepsRecordsBesideDamagedEdgeBlock(t *testing.T) {
 			keyRange := newRange(formatKey(damagedKeyIndex), formatKey(damagedKeyIndex+50))
 			requireNoError(t, store.fetchRange(keyRange, replicas[1]).Apply())
 			requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
-			store.restoreKnownDamage(replicas[1])
+			store.repairKnownDamage(replicas[1])
 			store.requireIntact(store.model)
 		})
 	}
@@ -75,9 +75,9 @@ func TestRestoreKeepsRecordsIfReadsFailDuringTheExcise(t *testing.T) {
 				}
 				return nil
 			})
-			restore := store.fetchRange(newRange(formatKey(damagedKeyIndex), formatKey(damagedKeyIndex+50)), replicas[1])
+			rangeRepair := store.fetchRange(newRange(formatKey(damagedKeyIndex), formatKey(damagedKeyIndex+50)), replicas[1])
 			remainingReadCount.Store(failingRead + 1)
-			err := restore.Apply()
+			err := rangeRepair.Apply()
 			remainingReadCount.Store(0)
 			store.requireContent(store.model)
 			requireNoError(t, err)
@@ -100,7 +100,7 @@ func TestIngestKeepsRecordsBesideDamagedBlock(t *testing.T) {
 	store.flipValueBit(store.getTablePath(store.findOldestTable(encodeDataKey([]byte("m")))), source.model.records["a2"])
 	store.catchUp(source)
 	requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
-	store.restoreKnownDamage(store.cloneFrom(source))
+	store.repairKnownDamage(store.cloneFrom(source))
 	store.requireIntact(source.model)
 }
 
@@ -152,10 +152,10 @@ func TestRandomRestoresChangeNoRecord(t *testing.T) {
 func TestRestoreRemovesNoRangeThatItLacks(t *testing.T) {
 	replicas := newReplicas(t, 2)
 	store := replicas[0]
-	restore := store.NewRestore(newRange(formatKey(100), formatKey(900)))
-	defer restore.Close()
-	store.addChunk(restore, replicas[1])
-	if restore.Apply() == nil {
+	rangeRepair := store.NewRangeRepair(newRange(formatKey(100), formatKey(900)))
+	defer rangeRepair.Close()
+	store.addChunk(rangeRepair, replicas[1])
+	if rangeRepair.Apply() == nil {
 		t.Error("Apply succeeded with a missing range")
 	}
 	store.requireContent(store.model)
@@ -182,13 +182,13 @@ func TestMissingTableIsRestoredInPieces(t *testing.T) {
 		if len(damage.Ranges) == 0 {
 			break
 		}
-		restore := store.NewRestore(damage.Ranges[0])
-		for len(restore.ListMissingRanges()) > 0 {
-			store.addChunk(restore, replicas[1])
-			restore.TruncateRange()
+		rangeRepair := store.NewRangeRepair(damage.Ranges[0])
+		for len(rangeRepair.ListMissingRanges()) > 0 {
+			store.addChunk(rangeRepair, replicas[1])
+			rangeRepair.TruncateRange()
 		}
-		requireNoError(t, restore.Apply())
-		restore.Close()
+		requireNoError(t, rangeRepair.Apply())
+		rangeRepair.Close()
 	}
 	if pieceCount != 3 {
 		t.Errorf("the restore took %d pieces; expected 3", pieceCount)

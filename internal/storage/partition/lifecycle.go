@@ -59,7 +59,7 @@ func (s *Store) UpdateState(update func(state *clusterpb.StoreState) error) erro
 // FillReport implements move.Store.
 func (s *Store) FillReport(request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
 	report.StoredBytes, report.HasDamagedTable = s.GetStoredBytes(), s.GetDamagedTableCount() > 0
-	report.IsRestoring = report.HasDamagedTable && !s.damagedTables.isRestoreFailing.Load()
+	report.IsRestoring = report.HasDamagedTable && !s.damagedTables.isRangeRepairFailing.Load()
 	if !report.HasDamagedTable {
 		report.ReadBackIndex = s.GetScrubProgress().Completed.StartIndex
 	}

@@ -70,8 +70,8 @@ func (m *copiedManifest) appendToCopy(data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// restoreManifest replaces a damaged manifest with its copy, if that is intact and at least as long.
-func (s *Store) restoreManifest() error {
+// repairManifest replaces a damaged manifest with its copy, if that is intact and at least as long.
+func (s *Store) repairManifest() error {
 	fs := s.engine.fs
 	name, err := atomicfs.ReadMarker(fs, s.directory, "manifest")
 	if err != nil || name == "" {

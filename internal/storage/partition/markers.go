@@ -9,12 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
-// restoreMarkers creates Pebble's two marker files again, if a directory with tables has lost them. They are empty, and
+// repairMarkers creates Pebble's two marker files again, if a directory with tables has lost them. They are empty, and
 // their names hold only the format, which is constant, and the name of the current manifest.
 //
 // The newest manifest is the current one, unless a crash interrupted its creation. It then counts as torn, and no
 // table is removed; see unlistedFileGuard.
-func (s *Store) restoreMarkers() error {
+func (s *Store) repairMarkers() error {
 	names, err := s.engine.fs.List(s.directory)
 	if err != nil || !slices.ContainsFunc(names, isTableName) {
 		return ignoreNotExist(err)
@@ -24,10 +24,10 @@ func (s *Store) restoreMarkers() error {
 		return nil
 	}
 	newest := slices.MaxFunc(manifests, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
-	return errors.Join(s.restoreMarker("manifest", newest), s.restoreMarker("format-version", pebbleFormat.String()))
+	return errors.Join(s.repairMarker("manifest", newest), s.repairMarker("format-version", pebbleFormat.String()))
 }
 
-func (s *Store) restoreMarker(name, value string) error {
+func (s *Store) repairMarker(name, value string) error {
 	marker, storedValue, err := atomicfs.LocateMarker(s.engine.fs, s.directory, name)
 	if err != nil {
 		return nil // Pebble reports the failure.

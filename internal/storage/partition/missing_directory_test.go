@@ -44,7 +44,7 @@ func TestMissingDirectoryIsFoundWithoutAFlush(t *testing.T) {
 	for name, runOperation := range map[string]func(*Store) error{
 		"scrub": func(store *Store) error { return store.saveScrubProgress(store.GetScrubProgress()) },
 		"restore": func(store *Store) error {
-			_, _, err := (&Restore{store: store}).createFile()
+			_, _, err := (&RangeRepair{store: store}).createFile()
 			return err
 		},
 	} {

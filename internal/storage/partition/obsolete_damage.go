@@ -12,17 +12,17 @@ import (
 // A damaged block of an upper level hides the older records within its bounds, because it may have overwritten or
 // deleted any of them. If another replica has lost one of those records, neither can export it. The digest decides:
 // if the records that remain without the damaged blocks match it, those blocks hold nothing that is still current.
-// That stays true for every later view, because writes and restores only replace more of their content.
+// That stays true for every later view, because writes and repairs only replace more of their content.
 
 var errDamageChanged = errors.New("a restore has changed the damage")
 
-// IsEndedByRestore reports whether err has ended a scan only because a restore made progress meanwhile.
-func IsEndedByRestore(err error) bool {
+// IsEndedByRangeRepair reports whether err has ended a scan only because a range repair made progress meanwhile.
+func IsEndedByRangeRepair(err error) bool {
 	return errors.Is(err, errDamageChanged) || errors.Is(err, errRangeReplaced)
 }
 
 // CheckDamageIsObsolete reads every record, and reports whether the store needs none of its damaged blocks. If so,
-// later views export its records as if those blocks were empty. It gives up once a restore makes progress.
+// later views export its records as if those blocks were empty. It gives up once a range repair makes progress.
 func (s *Store) CheckDamageIsObsolete(ctx context.Context, pacer pacing.Pacer) (isObsolete bool, _ error) {
 	view, err := s.NewExportView()
 	if err != nil {

@@ -61,10 +61,10 @@ func (s *Store) openDatabase() error {
 	}); ignoreNotExist(err) != nil {
 		return err
 	}
-	if err := s.restoreMarkers(); err != nil {
+	if err := s.repairMarkers(); err != nil {
 		return err
 	}
-	if err := s.restoreManifest(); err != nil {
+	if err := s.repairManifest(); err != nil {
 		return err
 	}
 	names, err := s.engine.fs.List(s.directory)
@@ -116,7 +116,7 @@ func (s *Store) openPebble(options *pebble.Options) (*pebble.DB, error) {
 }
 
 // prepareDamagedDirectory follows an open that failed with openErr. If the manifest and the state can be read, the store
-// can open without the tables that fail Pebble's check, and only their key ranges need a restore. Otherwise it changes
+// can open without the tables that fail Pebble's check, and only their key ranges need a range repair. Otherwise it changes
 // no file, and the error matches ErrDamaged unless the cause is outside the store's files.
 func (s *Store) prepareDamagedDirectory(options *pebble.Options, openErr error) error {
 	options = options.Clone()

@@ -45,7 +45,7 @@ func TestStoreOpensWithDamagedTableOfRecords(t *testing.T) {
 			requireError(t, err, ErrRangeDamaged)
 			// The peer needs a block that only this store has.
 			requireNoError(t, replicas[1].fetchRange(replicas[1].damageRecord(50), store).Apply())
-			store.restoreKnownDamage(replicas[1])
+			store.repairKnownDamage(replicas[1])
 			store.requireIntact(replicas[1].model)
 			if store.IsDamaged() {
 				t.Error("the whole store is marked as damaged")
@@ -138,7 +138,7 @@ func TestRepairThatMeetsDamageKeepsTheStore(t *testing.T) {
 	requireNoError(t, store.BeginRepair(store.getIndex()))
 	store.catchUp(newer)
 	requireNoError(t, store.FinishRepair(newer.GetState()))
-	store.restoreKnownDamage(newer)
+	store.repairKnownDamage(newer)
 	store.requireIntact(newer.model)
 }
 
@@ -175,6 +175,6 @@ func TestTableOfAnotherSizeIsNeverRead(t *testing.T) {
 	store := openTestStore(t, replicas[0].fs)
 	_, _, err := store.Get([]byte(key))
 	requireError(t, err, ErrRangeDamaged)
-	store.restoreKnownDamage(store, replicas[1])
+	store.repairKnownDamage(store, replicas[1])
 	store.requireIntact(replicas[1].model)
 }

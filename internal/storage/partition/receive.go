@@ -26,8 +26,8 @@ import (
 // ingestFilePrefix begins the names of the temporary inputs of an ingest in the store's directory.
 const ingestFilePrefix = "ingest-"
 
-// ApplyTransfer implements move.Store. A store under repair cannot restore a key range, so it continues without
-// reading what is damaged, and is restored afterwards. Only if that fails too, the error matches ErrDamaged.
+// ApplyTransfer implements move.Store. A store under repair cannot repair a key range, so it continues without
+// reading what is damaged, and is repaired afterwards. Only if that fails too, the error matches ErrDamaged.
 //
 // A missing or damaged file gives a *move.FileError and changes nothing. A change batch is verified in
 // full. Of a chunk only the size, the table structure and the key bounds are checked, because

@@ -36,13 +36,13 @@ var (
 	errCandidatesTooLarge   = errors.New("the records of the damaged key ranges exceed a quarter of the free disk space")
 )
 
-// CandidateSource adds to restore an unverified chunk that begins at its first missing key.
-type CandidateSource func(restore *Restore) error
+// CandidateSource adds to repair an unverified chunk that begins at its first missing key.
+type CandidateSource func(rangeRepair *RangeRepair) error
 
 // candidate is one possible content of a damaged key range.
 type candidate struct {
-	restore *Restore
-	summary *clusterpb.Summary
+	rangeRepair *RangeRepair
+	summary     *clusterpb.Summary
 }
 
 // reconstruction is the state of one call of ReconstructDamage.
@@ -61,17 +61,17 @@ func newReconstruction(view *View, meter *pacingMeter) *reconstruction {
 	return &reconstruction{view: view, meter: meter, maxCandidateBytes: limitBytes}
 }
 
-// ReconstructDamage returns a verified restore for each key range that damaged blocks make unreadable. It reads every
-// record of the store. The sources whose values are most likely current come first. The caller must close the restores.
+// ReconstructDamage returns a verified repair for each key range that damaged blocks make unreadable. It reads every
+// record of the store. The sources whose values are most likely current come first. The caller must close the range repairs.
 func (s *Store) ReconstructDamage(
 	ctx context.Context, sources []CandidateSource, pacer pacing.Pacer,
-) (restores []*Restore, _ error) {
+) (rangeRepairs []*RangeRepair, _ error) {
 	view, err := s.NewExportView()
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
-	// A restore learns of later changes from the change index, which lists neither chunks nor a repair's changes.
+	// A range repair learns of later changes from the change index, which lists neither chunks nor a repair's changes.
 	if view.state.Repair != nil || !keyrange.IsFull(view.state.Coverage) {
 		return nil, errors.New("the store is incomplete")
 	}
@@ -79,8 +79,8 @@ func (s *Store) ReconstructDamage(
 	r := newReconstruction(view, &pacingMeter{ctx: ctx, pacer: pacer})
 	defer func() {
 		for _, unused := range slices.Concat(r.candidates...) {
-			if !slices.Contains(restores, unused.restore) {
-				unused.restore.Close()
+			if !slices.Contains(rangeRepairs, unused.rangeRepair) {
+				unused.rangeRepair.Close()
 			}
 		}
 	}()
@@ -126,16 +126,16 @@ func (r *reconstruction) collectCandidates(
 	}
 	var distinct []candidate
 	var errs []error
-	addUnion := func(restore *Restore) error { return addUnionChunk(restore, distinct) }
+	addUnion := func(rangeRepair *RangeRepair) error { return addUnionChunk(rangeRepair, distinct) }
 	for _, addChunk := range append(slices.Clip(sources), addUnion) {
-		restore := r.view.store.NewRestore(keyRange)
-		summary, err := r.buildCandidate(restore, addChunk, readableKeys)
+		rangeRepair := r.view.store.NewRangeRepair(keyRange)
+		summary, err := r.buildCandidate(rangeRepair, addChunk, readableKeys)
 		if errs = append(errs, err); err != nil ||
 			slices.ContainsFunc(distinct, func(other candidate) bool { return other.summary.HasSameRecords(summary) }) {
-			restore.Close()
+			rangeRepair.Close()
 			continue
 		}
-		distinct, r.candidateBytes = append(distinct, candidate{restore, summary}), r.candidateBytes+summary.LogicalBytes
+		distinct, r.candidateBytes = append(distinct, candidate{rangeRepair, summary}), r.candidateBytes+summary.LogicalBytes
 	}
 	if len(distinct) == 0 {
 		return errors.Join(append(errs, errNoMatchingCandidates)...)
@@ -179,22 +179,22 @@ func (r *reconstruction) isReadable(key []byte) bool {
 	return err == nil
 }
 
-// buildCandidate fills restore with chunks, in which the view's own records replace all that it can read. It returns
+// buildCandidate fills repair with chunks, in which the view's own records replace all that it can read. It returns
 // the summary of the resulting files.
 func (r *reconstruction) buildCandidate(
-	restore *Restore, addChunk CandidateSource, readableKeys []string,
+	rangeRepair *RangeRepair, addChunk CandidateSource, readableKeys []string,
 ) (*clusterpb.Summary, error) {
 	summary, engine := &clusterpb.Summary{}, r.view.store.engine
-	for len(restore.ListMissingRanges()) > 0 {
-		if len(restore.parts) >= maxCandidateChunkCount || r.candidateBytes+summary.LogicalBytes > r.maxCandidateBytes {
+	for len(rangeRepair.ListMissingRanges()) > 0 {
+		if len(rangeRepair.parts) >= maxCandidateChunkCount || r.candidateBytes+summary.LogicalBytes > r.maxCandidateBytes {
 			return nil, errCandidatesTooLarge
 		}
-		if err := addChunk(restore); err != nil {
+		if err := addChunk(rangeRepair); err != nil {
 			return nil, err
 		}
-		part := restore.parts[len(restore.parts)-1]
+		part := rangeRepair.parts[len(rangeRepair.parts)-1]
 		part.state, part.changedKeys = r.view.state, map[string]bool{}
-		for ; len(readableKeys) > 0 && restore.findPart([]byte(readableKeys[0])) == part; readableKeys = readableKeys[1:] {
+		for ; len(readableKeys) > 0 && rangeRepair.findPart([]byte(readableKeys[0])) == part; readableKeys = readableKeys[1:] {
 			part.changedKeys[readableKeys[0]] = true
 		}
 		err := engine.scanTableFile(part.path, func(key, _ []byte, _ bool) {
@@ -203,7 +203,7 @@ func (r *reconstruction) buildCandidate(
 			}
 		})
 		if err == nil && len(part.changedKeys) > 0 {
-			err = restore.rewritePart(part, r.view)
+			err = rangeRepair.rewritePart(part, r.view)
 		}
 		if part.changedKeys = nil; err == nil {
 			err = engine.scanTableFile(part.path, func(key, value []byte, _ bool) { digest.HashRecord(key, value).AddTo(summary) })
@@ -216,7 +216,7 @@ func (r *reconstruction) buildCandidate(
 }
 
 // selectCandidates returns one of each list of candidates, such that their summaries and sum add up to expected.
-func (r *reconstruction) selectCandidates(candidates [][]candidate, sum, expected *clusterpb.Summary) ([]*Restore, error) {
+func (r *reconstruction) selectCandidates(candidates [][]candidate, sum, expected *clusterpb.Summary) ([]*RangeRepair, error) {
 	if r.combinationCount++; len(candidates) == 0 && sum.HasSameRecords(expected) {
 		return nil, nil
 	}
@@ -226,8 +226,8 @@ func (r *reconstruction) selectCandidates(candidates [][]candidate, sum, expecte
 	for _, selected := range candidates[0] {
 		nextSum := proto.CloneOf(sum)
 		nextSum.Add(selected.summary)
-		if restores, err := r.selectCandidates(candidates[1:], nextSum, expected); err == nil {
-			return append(restores, selected.restore), nil
+		if rangeRepairs, err := r.selectCandidates(candidates[1:], nextSum, expected); err == nil {
+			return append(rangeRepairs, selected.rangeRepair), nil
 		}
 	}
 	return nil, errNoMatchingCandidates

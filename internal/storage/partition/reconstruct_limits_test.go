@@ -25,9 +25,9 @@ func TestStoreWithoutAnyManifestSuppliesRecords(t *testing.T) {
 	}
 	replicas[0].compactAll()
 	store := replicas[0].openWithDamagedRecord(t)
-	restores, err := store.ReconstructDamage(t.Context(), []CandidateSource{store.newCandidateSource(older.supersedeStore())}, unpaced)
+	rangeRepairs, err := store.ReconstructDamage(t.Context(), []CandidateSource{store.newCandidateSource(older.supersedeStore())}, unpaced)
 	requireNoError(t, err)
-	store.applyRestores(restores)
+	store.applyRangeRepairs(rangeRepairs)
 	store.requireIntact(store.model)
 }
 
@@ -42,9 +42,9 @@ func TestCandidatesAreLimitedOnlyByTheFreeDiskSpace(t *testing.T) {
 		store.engine.spareDiskBytes.Store(freeBytes)
 		r := newReconstruction(view, &pacingMeter{ctx: t.Context(), pacer: unpaced})
 		r.candidateBytes = earlierCandidateBytes
-		restore := store.NewRestore(newRange(formatKey(0), formatKey(10)))
-		_, err := r.buildCandidate(restore, store.newCandidateSource(store.OpenView), nil)
-		restore.Close()
+		rangeRepair := store.NewRangeRepair(newRange(formatKey(0), formatKey(10)))
+		_, err := r.buildCandidate(rangeRepair, store.newCandidateSource(store.OpenView), nil)
+		rangeRepair.Close()
 		requireError(t, err, expected)
 	}
 }

@@ -60,13 +60,13 @@ func countAllocationsPerBlock(t *testing.T, blockCount int) uint64 {
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	restores, err := store.ReconstructDamage(t.Context(), []CandidateSource{store.newCandidateSource(peer.OpenView)}, unpaced)
+	rangeRepairs, err := store.ReconstructDamage(t.Context(), []CandidateSource{store.newCandidateSource(peer.OpenView)}, unpaced)
 	runtime.ReadMemStats(&after)
-	for _, restore := range restores {
-		restore.Close()
+	for _, rangeRepair := range rangeRepairs {
+		rangeRepair.Close()
 	}
-	if len(restores) != blockCount {
-		t.Fatalf("the reconstruction returned %d restores and error %v; expected %d", len(restores), err, blockCount)
+	if len(rangeRepairs) != blockCount {
+		t.Fatalf("the reconstruction returned %d restores and error %v; expected %d", len(rangeRepairs), err, blockCount)
 	}
 	return (after.Mallocs - before.Mallocs) / uint64(blockCount)
 }

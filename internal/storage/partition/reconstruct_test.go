@@ -12,7 +12,7 @@ import (
 
 // newCandidateSource returns a source of small chunks from the views that openView returns.
 func (s *testStore) newCandidateSource(openView func() (move.View, error)) CandidateSource {
-	return func(restore *Restore) error {
+	return func(rangeRepair *RangeRepair) error {
 		view, err := openView()
 		if err != nil {
 			return err
@@ -21,14 +21,14 @@ func (s *testStore) newCandidateSource(openView func() (move.View, error)) Candi
 		if current, isCurrent := view.(*View); isCurrent {
 			current.OmitDamage()
 		}
-		chunk, buffer, err := view.ExportChunk(s.t.Context(), restore.ListMissingRanges()[0], 4<<10, unpaced)
+		chunk, buffer, err := view.ExportChunk(s.t.Context(), rangeRepair.ListMissingRanges()[0], 4<<10, unpaced)
 		if err != nil {
 			return err
 		}
 		for _, content := range newExported(s.t, nil, chunk.File, buffer).files {
 			writeDurableFile(s.t, s.fs, getStagedPath(chunk.File), content)
 		}
-		return restore.AddChunk(chunk, view.GetState(), getStagedPath)
+		return rangeRepair.AddChunk(chunk, view.GetState(), getStagedPath)
 	}
 }
 
@@ -39,14 +39,14 @@ func (s *testStore) supersedeStore() func() (move.View, error) {
 	return func() (move.View, error) { return directory.OpenSupersededView(1) }
 }
 
-// applyRestores also replaces the rest of the damaged tables, with the store's own records.
-func (s *testStore) applyRestores(restores []*Restore) {
+// applyRangeRepairs also replaces the rest of the damaged tables, with the store's own records.
+func (s *testStore) applyRangeRepairs(rangeRepairs []*RangeRepair) {
 	s.t.Helper()
-	for _, restore := range restores {
-		requireNoError(s.t, restore.Apply())
-		restore.Close()
+	for _, rangeRepair := range rangeRepairs {
+		requireNoError(s.t, rangeRepair.Apply())
+		rangeRepair.Close()
 	}
-	s.restoreKnownDamage(s)
+	s.repairKnownDamage(s)
 }
 
 // Each replica has lost a block of overwrites and an older block, and the other replica has both intact.
@@ -78,11 +78,11 @@ func TestCrosswiseDamageInTwoLevelsIsReconstructed(t *testing.T) {
 		}
 	}
 	for _, replica := range replicas {
-		restores, err := replica.ReconstructDamage(t.Context(), []CandidateSource{
+		rangeRepairs, err := replica.ReconstructDamage(t.Context(), []CandidateSource{
 			replica.newCandidateSource(replicas[0].OpenView), replica.newCandidateSource(replicas[1].OpenView),
 		}, unpaced)
 		requireNoError(t, err)
-		replica.applyRestores(restores)
+		replica.applyRangeRepairs(rangeRepairs)
 		replica.requireIntact(replica.model)
 	}
 }
@@ -116,12 +116,12 @@ func TestSupersededStoreWithDamagedStateSuppliesRecords(t *testing.T) {
 	store.write(newDelete(formatKey(damagedKeyIndex-1)), newPut(formatKey(damagedKeyIndex+1), []byte("newer")),
 		newPut(formatKey(damagedKeyIndex)+"/added", nil))
 	store = store.openWithDamagedRecord(t)
-	restores, err := store.ReconstructDamage(t.Context(), []CandidateSource{
+	rangeRepairs, err := store.ReconstructDamage(t.Context(), []CandidateSource{
 		store.newCandidateSource(store.OpenView), store.newCandidateSource(older.supersedeStore()),
 	}, unpaced)
 	requireNoError(t, err)
 	store.write(newPut(formatKey(damagedKeyIndex+1), []byte("after the scan")))
-	store.applyRestores(restores)
+	store.applyRangeRepairs(rangeRepairs)
 	store.requireIntact(store.model)
 }
 
@@ -131,12 +131,12 @@ func TestOutdatedCandidateIsRefused(t *testing.T) {
 	replicas[0].write(newPut(formatKey(damagedKeyIndex), generateBytes(newRandom(99), scrubbedValueBytes)))
 	replicas[0].compactAll()
 	store := replicas[0].openWithDamagedRecord(t)
-	restores, err := store.ReconstructDamage(t.Context(), []CandidateSource{
+	rangeRepairs, err := store.ReconstructDamage(t.Context(), []CandidateSource{
 		store.newCandidateSource(store.OpenView), store.newCandidateSource(replicas[1].OpenView),
 	}, unpaced)
 	requireError(t, err, errNoMatchingCandidates)
-	if paths := store.listFiles(ingestFilePrefix); len(restores)+len(paths) > 0 {
-		t.Errorf("the refusal left %d restores and the files %v", len(restores), paths)
+	if paths := store.listFiles(ingestFilePrefix); len(rangeRepairs)+len(paths) > 0 {
+		t.Errorf("the refusal left %d restores and the files %v", len(rangeRepairs), paths)
 	}
 }
 
@@ -163,14 +163,14 @@ func TestReconstructionOfRandomDamageFailsOrIsExact(t *testing.T) {
 			for _, replica := range replicas {
 				sources = append(sources, store.newCandidateSource(replica.OpenView))
 			}
-			restores, err := store.ReconstructDamage(t.Context(), sources, unpaced)
+			rangeRepairs, err := store.ReconstructDamage(t.Context(), sources, unpaced)
 			if err != nil {
 				requireError(t, err, errNoMatchingCandidates)
 				t.Log(err)
 				return
 			}
-			successCount += min(len(restores), 1)
-			store.applyRestores(restores)
+			successCount += min(len(rangeRepairs), 1)
+			store.applyRangeRepairs(rangeRepairs)
 			store.requireContent(store.model)
 		})
 	}
@@ -202,13 +202,13 @@ func TestAdjacentBlocksAreReconstructedFromDifferentCopies(t *testing.T) {
 		replica.flipValueBit(replica.getRecordPath(nextBlockKeyIndex), replica.model.records[formatKey(nextBlockKeyIndex)])
 	}
 	store := replicas[0].openWithDamagedRecord(t)
-	restores, err := store.ReconstructDamage(t.Context(), []CandidateSource{
+	rangeRepairs, err := store.ReconstructDamage(t.Context(), []CandidateSource{
 		store.newCandidateSource(replicas[1].reopenStore().OpenView),
 		store.newCandidateSource(replicas[2].openWithDamagedRecord(t).OpenView),
 	}, unpaced)
-	if len(restores) != 1 {
-		t.Fatalf("the reconstruction returned %d restores and error %v; expected one range", len(restores), err)
+	if len(rangeRepairs) != 1 {
+		t.Fatalf("the reconstruction returned %d restores and error %v; expected one range", len(rangeRepairs), err)
 	}
-	store.applyRestores(restores)
+	store.applyRangeRepairs(rangeRepairs)
 	store.requireIntact(store.model)
 }

@@ -13,14 +13,14 @@ const mergedChunkBytes = 16 << 20
 
 // addUnionChunk is a CandidateSource with every key of candidates, and the first value that they have for it. The
 // adjacent blocks of one damaged range can each be intact in another copy.
-func addUnionChunk(restore *Restore, candidates []candidate) error {
+func addUnionChunk(rangeRepair *RangeRepair, candidates []candidate) error {
 	if len(candidates) < 2 {
 		return errors.New("a union needs two candidates")
 	}
-	engine, merger := restore.store.engine, newRecordMerger(restore.ListMissingRanges()[0], mergedChunkBytes)
+	engine, merger := rangeRepair.store.engine, newRecordMerger(rangeRepair.ListMissingRanges()[0], mergedChunkBytes)
 	addRecord := func(key, value []byte, _ bool) { merger.addRecord(key, mergedRecord{value: value}) }
 	for _, merged := range candidates {
-		for _, part := range merged.restore.parts {
+		for _, part := range merged.rangeRepair.parts {
 			// A damaged range always has an end.
 			if bytes.Compare(part.keyRange.End, merger.keyRange.Start) <= 0 ||
 				bytes.Compare(part.keyRange.Start, merger.keyRange.End) >= 0 {
@@ -31,7 +31,7 @@ func addUnionChunk(restore *Restore, candidates []candidate) error {
 			}
 		}
 	}
-	path, file, err := restore.createFile()
+	path, file, err := rangeRepair.createFile()
 	if err != nil {
 		return err
 	}
@@ -40,6 +40,6 @@ func addUnionChunk(restore *Restore, candidates []candidate) error {
 	if summary.GetKeyCount() == 0 {
 		path = ""
 	}
-	restore.parts = append(restore.parts, &restorePart{keyRange: merger.keyRange, path: path})
+	rangeRepair.parts = append(rangeRepair.parts, &rangeRepairPart{keyRange: merger.keyRange, path: path})
 	return errors.Join(err, writer.Close())
 }

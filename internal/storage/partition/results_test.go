@@ -268,7 +268,7 @@ func TestWriteToADroppedPartitionDoesNotApplyInItsSuccessor(t *testing.T) {
 	}
 }
 
-// The replay cannot evaluate a condition on a restored key. It must then leave the results to a repair.
+// The replay cannot evaluate a condition on a repaired key. It must then leave the results to a repair.
 func TestReplayAfterARestoreSkipsRepeatedWrites(t *testing.T) {
 	for _, conditionShare := range []float64{0, 0.5} {
 		t.Run(fmt.Sprint("conditionShare=", conditionShare), func(t *testing.T) {
@@ -277,18 +277,18 @@ func TestReplayAfterARestoreSkipsRepeatedWrites(t *testing.T) {
 			client := newResendingClient(newer, 1, 60)
 			_, err := store.ApplyWrites(client.sendWrites(newer, 20, conditionShare))
 			requireNoError(t, err)
-			restore := store.NewRestore(store.damageRecord(damagedKeyIndex + 1))
-			defer restore.Close()
+			rangeRepair := store.NewRangeRepair(store.damageRecord(damagedKeyIndex + 1))
+			defer rangeRepair.Close()
 			var writes []IndexedWrite
-			for len(restore.ListMissingRanges()) > 0 {
+			for len(rangeRepair.ListMissingRanges()) > 0 {
 				writes = append(writes, client.sendWrites(newer, 20, conditionShare)...)
-				store.addChunk(restore, newer)
+				store.addChunk(rangeRepair, newer)
 			}
-			requireNoError(t, restore.Apply())
+			requireNoError(t, rangeRepair.Apply())
 			for _, write := range writes {
-				requireNoError(t, restore.ReplayWrite(write))
+				requireNoError(t, rangeRepair.ReplayWrite(write))
 			}
-			if err = restore.FinishReplay(); conditionShare > 0 {
+			if err = rangeRepair.FinishReplay(); conditionShare > 0 {
 				requireError(t, err, storemachine.ErrDigestMismatch)
 				store.receiveChanges(newer)
 				err = store.FinishRepair(newer.GetState())

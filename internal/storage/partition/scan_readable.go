@@ -36,7 +36,7 @@ func (v *View) ScanReadable(ctx context.Context, visit func(key, value []byte)) 
 	return errors.Join(errs...)
 }
 
-// ComputeReadableSummary implements move.DamageOmitter. It gives up once a restore makes progress.
+// ComputeReadableSummary implements move.DamageOmitter. It gives up once a range repair makes progress.
 func (v *View) ComputeReadableSummary(ctx context.Context, pacer pacing.Pacer) (*clusterpb.Summary, error) {
 	scan := &readableScan{ctx: ctx, view: v, pacer: unchangedViewPacer{pacer, v}, visit: func(_, _ []byte) {}}
 	if err := v.store.scanFromLastFailure(scan.scanStart); err != nil {

@@ -160,7 +160,7 @@ func (s *Store) listUnreadTables(progress *ScrubProgress) error {
 		return cmp.Or(bytes.Compare(a.Largest.UserKey, b.Largest.UserKey), cmp.Compare(a.FileNum, b.FileNum))
 	})
 	s.scrub.tables, progress.RemainingBytes = []pebble.SSTableInfo{}, 0
-	// A restore can split a file into several tables. Reading the first of them reads the whole file.
+	// A range repair can split a file into several tables. Reading the first of them reads the whole file.
 	isListed := map[uint64]bool{}
 	for _, table := range tables {
 		if bytes.Compare(table.Largest.UserKey, progress.Cursor) >= 0 &&
@@ -183,7 +183,7 @@ func (s *Store) getTableFilePath(fileNumber fmt.Stringer) string {
 }
 
 // readFirstUnreadTable advances progress past an intact table. After one that fails, it reads on while the next
-// fails too, so that one Restore replaces them all.
+// fails too, so that one RangeRepair replaces them all.
 func (s *Store) readFirstUnreadTable(ctx context.Context, progress *ScrubProgress, pacer pacing.Pacer) error {
 	if s.scrub.window == nil {
 		s.scrub.window = make([]byte, scrubReadBytes)

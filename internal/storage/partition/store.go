@@ -48,8 +48,8 @@ type Store struct {
 	unlistedFiles  *unlistedFileGuard
 	// summaryStart is the key at which the next summary begins its scan. It is nil unless the previous one failed.
 	summaryStart atomic.Pointer[[]byte]
-	// lastRestoreID separates the temporary files of concurrent restores.
-	lastRestoreID atomic.Uint64
+	// lastRangeRepairID separates the temporary files of concurrent range repairs.
+	lastRangeRepairID atomic.Uint64
 
 	// Pebble removes the keys of a replaced span before it makes their replacements visible, and also from open
 	// snapshots. A read therefore starts under replacementMutex, and a snapshot ends when replacementCount changes.

@@ -19,7 +19,7 @@ func TestSummariesThatDamageFailsReadTheStoreAboutTwiceInTotal(t *testing.T) {
 	}
 	store = store.reopenStore()
 	counter := &byteCounter{}
-	for err := ErrRangeDamaged; errors.Is(err, ErrRangeDamaged); store.restoreKnownDamage(peer) {
+	for err := ErrRangeDamaged; errors.Is(err, ErrRangeDamaged); store.repairKnownDamage(peer) {
 		view := store.openView()
 		summary, scanErr := view.computeSummary(t.Context(), counter, 4*valueBytes, nil)
 		if view.Close(); scanErr == nil {

@@ -98,7 +98,7 @@ func (t *damageTolerance) absorbError(view *View, table pebble.TableInfo, err er
 		start: table.Smallest.UserKey, end: getTableUpperBound(table),
 	}
 	view.store.engine.narrowToBlock(&failed)
-	// The block can lie beyond the end of a table that a restore has cut.
+	// The block can lie beyond the end of a table that a range repair has cut.
 	if bytes.Compare(failed.start, getTableUpperBound(table)) < 0 && t.isBelowLimit(failed.start) {
 		t.failedBlocks = append(t.failedBlocks, failed)
 		t.lowerLimit(failed.start)

@@ -181,17 +181,17 @@ func TestReadsWithRandomErrorsFailOrAreExact(t *testing.T) {
 	}
 }
 
-// restoreEachOther fetches every range before it applies any, so that no replica is intact meanwhile.
-func restoreEachOther(t *testing.T, replicas []*testStore) {
-	var restores []*Restore
+// repairEachOther fetches every range before it applies any, so that no replica is intact meanwhile.
+func repairEachOther(t *testing.T, replicas []*testStore) {
+	var rangeRepairs []*RangeRepair
 	for _, replica := range replicas {
 		requireError(t, replica.runScrubPass(unpaced), ErrRangeDamaged)
 		damage, err := replica.ListDamage()
 		requireNoError(t, err)
-		restores = append(restores, replica.fetchRange(damage.Ranges[0], replicas...))
+		rangeRepairs = append(rangeRepairs, replica.fetchRange(damage.Ranges[0], replicas...))
 	}
 	for position, replica := range replicas {
-		requireNoError(t, restores[position].Apply())
+		requireNoError(t, rangeRepairs[position].Apply())
 		replica.requireIntact(replica.model)
 	}
 }
@@ -209,7 +209,7 @@ func TestDamagedBlocksAmongDeletedKeysAreRestored(t *testing.T) {
 		replicas[position].model = replica.model
 		replica.flipValueBit(replicas[position].getRecordPath(damagedKeyIndex), value)
 	}
-	restoreEachOther(t, replicas)
+	repairEachOther(t, replicas)
 }
 
 func TestAdjacentDamagedBlocksOfSparseKeysAreRestored(t *testing.T) {
@@ -224,7 +224,7 @@ func TestAdjacentDamagedBlocksOfSparseKeysAreRestored(t *testing.T) {
 		replica.flipValueBit(replica.getRecordPath(0), replica.model.records[formatSparseKey(damagedIndex)])
 		replicas = append(replicas, replica)
 	}
-	restoreEachOther(t, replicas)
+	repairEachOther(t, replicas)
 }
 
 // One replica has lost a block of overwrites, and the other a block of older records within its bounds.
@@ -264,8 +264,8 @@ func TestOverlappingDamagedBlocksOfTwoLevelsAreRestored(t *testing.T) {
 	requireObsolete(false)
 	requireNoError(t, upper.fetchOverlay(lower).Apply())
 	requireObsolete(true)
-	upper.restoreKnownDamage(upper)
-	lower.restoreKnownDamage(upper)
+	upper.repairKnownDamage(upper)
+	lower.repairKnownDamage(upper)
 	upper.requireIntact(upper.model)
 	lower.requireIntact(lower.model)
 }
@@ -280,12 +280,12 @@ func TestRestoreFromOlderCopyKeepsDeletionOfDamagedRecord(t *testing.T) {
 	replicas[0].flipValueBit(path, value)
 	store := openLayeredStore(t, replicas[0].fs)
 	requireError(t, store.runScrubPass(unpaced), ErrRangeDamaged)
-	store.restoreKnownDamage(replicas[1])
+	store.repairKnownDamage(replicas[1])
 	store.requireIntact(replicas[0].model)
 }
 
-// fetchOverlay returns a restore with the keys that exporter has above its first damage.
-func (s *testStore) fetchOverlay(exporter *testStore) *Restore {
+// fetchOverlay returns a range repair with the keys that exporter has above its first damage.
+func (s *testStore) fetchOverlay(exporter *testStore) *RangeRepair {
 	gap := keyrange.Subtract(keyrange.NewFull(), exporter.exportReadableRanges()...)[0]
 	view, err := exporter.NewExportView()
 	requireNoError(s.t, err)
@@ -295,11 +295,11 @@ func (s *testStore) fetchOverlay(exporter *testStore) *Restore {
 	if !isUnreadable {
 		s.t.Fatalf("the export of %v returned %v", gap, err)
 	}
-	restore := s.NewRestore(gap)
-	if isAdded, err := restore.AddOverlay(unreadable.NewerRecords, view.GetState()); !isAdded {
+	rangeRepair := s.NewRangeRepair(gap)
+	if isAdded, err := rangeRepair.AddOverlay(unreadable.NewerRecords, view.GetState()); !isAdded {
 		s.t.Fatalf("AddOverlay took none of %d records, with error %v", len(unreadable.NewerRecords), err)
 	}
-	return restore
+	return rangeRepair
 }
 
 // One replica has lost its upper table and the other its bottom table, whose keys interleave. Either can be ahead.
@@ -330,10 +330,10 @@ func TestOneOverlayReplacesLostUpperTable(t *testing.T) {
 				replicas[position].model = original.model
 			}
 			upper := replicas[0]
-			restore := upper.fetchOverlay(replicas[1])
-			if requireNoError(t, restore.Apply()); aheadPosition == 1 {
-				requireNoError(t, restore.ReplayWrite(IndexedWrite{Index: replicas[1].getIndex(), Write: last}))
-				requireNoError(t, restore.FinishReplay())
+			rangeRepair := upper.fetchOverlay(replicas[1])
+			if requireNoError(t, rangeRepair.Apply()); aheadPosition == 1 {
+				requireNoError(t, rangeRepair.ReplayWrite(IndexedWrite{Index: replicas[1].getIndex(), Write: last}))
+				requireNoError(t, rangeRepair.FinishReplay())
 			} else {
 				// The older values of the last write's keys must not have been written.
 				_, _, err := upper.Get([]byte(formatKey(1)))
@@ -343,7 +343,7 @@ func TestOneOverlayReplacesLostUpperTable(t *testing.T) {
 			}
 			_, err := upper.CheckDamageIsObsolete(t.Context(), unpaced)
 			requireNoError(t, err)
-			upper.restoreKnownDamage(upper)
+			upper.repairKnownDamage(upper)
 			upper.requireIntact(replicas[aheadPosition].model)
 		})
 	}

@@ -44,7 +44,7 @@ func (n *node) scheduleApply() {
 		n.isApplyScheduled = false
 		previousVersion := n.catalogVersion
 		if n.appliedIndex < n.snapshot.index {
-			n.restoreSnapshot()
+			n.installSnapshot()
 		}
 		for n.appliedIndex < n.commitIndex {
 			n.appliedIndex++
@@ -57,7 +57,7 @@ func (n *node) scheduleApply() {
 	})
 }
 
-func (n *node) restoreSnapshot() {
+func (n *node) installSnapshot() {
 	restored, err := catalog.Decode(n.snapshot.data)
 	if err != nil {
 		n.failf("%v: %v", n, err)

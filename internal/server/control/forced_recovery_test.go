@@ -54,25 +54,25 @@ func (c *testCluster) startRestore(groupID uint64, restoreCatalog func()) {
 	defer cancel()
 	go func() { _, _ = c.getLeader().AcceptRestore(ctx, &bulkmoverpb.AcceptRestoreRequest{Group: groupID}) }()
 	waitUntil(c.t, "the restore is accepted", func() bool {
-		current.recorder.recordFenceReport(report)
-		return isRestoreInProgress(current.recorder.getProgress(groupID))
+		current.recorder.recordAdmissionWaitReport(report)
+		return isForcedRecoveryInProgress(current.recorder.getProgress(groupID))
 	})
 	c.resumeGroup(groupID)
 }
 
-func (c *testCluster) waitForRestore(groupID uint64) {
+func (c *testCluster) waitForForcedRecovery(groupID uint64) {
 	c.t.Helper()
 	waitUntil(c.t, "the restore is complete", func() bool {
 		current := c.waitForSession().session.Load()
 		target, err := current.getGroup(groupID)
-		return err == nil && current.waitForRestore(c.t.Context(), target) == nil
+		return err == nil && current.waitForForcedRecovery(c.t.Context(), target) == nil
 	})
 }
 
 func (c *testCluster) restoreGroup(groupID uint64, restoreCatalog func()) {
 	c.t.Helper()
 	c.startRestore(groupID, restoreCatalog)
-	c.waitForRestore(groupID)
+	c.waitForForcedRecovery(groupID)
 }
 
 func (c *testCluster) commitAtSource(move *bulkmoverpb.Move) {
@@ -284,9 +284,9 @@ func TestStatusReportsGroupThatLacksItsPartitions(t *testing.T) {
 func TestRemovedNodeDoesNotJustifyRestore(t *testing.T) {
 	c := startRestorableCluster(t)
 	current := c.waitForSession().session.Load()
-	current.recorder.recordFenceReport(
+	current.recorder.recordAdmissionWaitReport(
 		&clusterpb.GetGroupProgressRequest{Group: 1, NodeId: 99, Incarnation: 1, FenceReason: "no longer a member"})
-	requireErrorText(t, current.beginRestore(1, 0, nil), "no running node")
+	requireErrorText(t, current.beginForcedRecovery(1, 0, nil), "no running node")
 }
 
 func TestRestoreCompletesForGroupThatIsNewerThanTheRecords(t *testing.T) {

@@ -47,9 +47,9 @@ func (s *Store) ReadResultFile(file *clusterpb.File, path move.PathFunc) ([]stor
 	return content.results, err
 }
 
-// RestoreResults is ResetMetadata with results from other copies, which are consecutive and not empty. The store adds
+// RepairResults is ResetMetadata with results from other copies, which are consecutive and not empty. The store adds
 // its own later ones. Only its mutator may call it.
-func (s *Store) RestoreResults(results []storemachine.StoredResult) error {
+func (s *Store) RepairResults(results []storemachine.StoredResult) error {
 	return s.runMutation(func(state *clusterpb.StoreState) error {
 		view, err := s.NewView()
 		if err != nil {

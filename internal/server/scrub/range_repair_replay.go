@@ -6,9 +6,9 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 )
 
-// replayEntries ends the repair that restore has begun, from this replica's own log.
-func (c storeCopy) replayEntries(store *partition.Store, restore *partition.Restore) error {
-	entries, err := c.ListCommands(store.GetState().AppliedIndex, restore.GetMaxIndex())
+// replayEntries ends the repair that repair has begun, from this replica's own log.
+func (c storeCopy) replayEntries(store *partition.Store, rangeRepair *partition.RangeRepair) error {
+	entries, err := c.ListCommands(store.GetState().AppliedIndex, rangeRepair.GetMaxIndex())
 	if err != nil {
 		return err
 	}
@@ -25,11 +25,11 @@ func (c storeCopy) replayEntries(store *partition.Store, restore *partition.Rest
 		if command.GetWrite() == nil {
 			return fmt.Errorf("the command at index %d is no write", entry.Index)
 		}
-		if err := restore.ReplayWrite(
+		if err := rangeRepair.ReplayWrite(
 			partition.IndexedWrite{Index: entry.Index, Write: command.GetWrite()},
 		); err != nil {
 			return err
 		}
 	}
-	return restore.FinishReplay()
+	return rangeRepair.FinishReplay()
 }

@@ -90,8 +90,8 @@ func TestOnlyRestoreInProgressWaivesTheProof(t *testing.T) {
 		r, fs := newUnprovenReplica(t, 3)
 		setPeerAnswers(r, &clusterpb.ReplicaStatus{}, &clusterpb.ReplicaStatus{LastLogTerm: 3, LastLogIndex: 10})
 		r.peers.observeRestoreCount(1, isInProgress)
-		if err := r.adoptRestore(); !errors.Is(err, ErrReopen) {
-			t.Fatalf("adoptRestore returned %v; expected %v", err, ErrReopen)
+		if err := r.adoptForcedRecovery(); !errors.Is(err, ErrReopen) {
+			t.Fatalf("adoptForcedRecovery returned %v; expected %v", err, ErrReopen)
 		}
 		r, _ = reopenAfterCrash(t, r, fs)
 		// Node 3 is still opening its long log.

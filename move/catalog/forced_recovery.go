@@ -7,14 +7,14 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// RestoreAbortReason is the abort reason of a move whose source was restored while it ran.
-const RestoreAbortReason = "the restore of the source was accepted"
+// ForcedRecoveryAbortReason is the abort reason of a move whose source was restored while it ran.
+const ForcedRecoveryAbortReason = "the restore of the source was accepted"
 
 // GetRestoreCount returns the number of accepted restores whose stale epochs have been fenced.
 func (c *Catalog) GetRestoreCount() uint64 { return c.state.RestoreCount }
 
 // IsMoveCommand reports whether command advances or ends a move. A restored group must propose none before its
-// FenceStaleEpochs, because its catalog can show a move that has since ended in another way.
+// ApplyDirectoryOwnership, because its catalog can show a move that has since ended in another way.
 func IsMoveCommand(command *clusterpb.Command) bool {
 	switch command.GetKind().(type) {
 	case *clusterpb.Command_PutMove, *clusterpb.Command_Freeze, *clusterpb.Command_CommitMove,
@@ -26,16 +26,16 @@ func IsMoveCommand(command *clusterpb.Command) bool {
 	return false
 }
 
-// fenceStaleEpochs gives up the first partition that the directory no longer assigns to the group, and names its
+// applyDirectoryOwnership gives up the first partition that the directory no longer assigns to the group, and names its
 // store in the effect. If there is none, it completes the restore, except for the partitions that command suspends.
-func (c *Catalog) fenceStaleEpochs(command *clusterpb.FenceStaleEpochs) (Effect, error) {
+func (c *Catalog) applyDirectoryOwnership(command *clusterpb.ApplyDirectoryOwnership) (Effect, error) {
 	if command.GetRestoreCount() < c.state.RestoreCount {
 		return Effect{}, nil
 	}
 	for _, name := range c.ListPartitions(Incoming, Serving, Frozen) {
 		record := c.state.Partitions[name]
 		operationID := getOwningOperationID(record)
-		if !c.isCoveredByFence(command, name) || operationID > command.LastId ||
+		if !c.isCoveredByOwnership(command, name) || operationID > command.LastId ||
 			slices.Contains(command.IncomingMoveIds, operationID) {
 			continue
 		}
@@ -57,7 +57,7 @@ func (c *Catalog) fenceStaleEpochs(command *clusterpb.FenceStaleEpochs) (Effect,
 		if effect := c.endOutgoingMoves(command); effect.StoreID != 0 {
 			return effect, nil
 		}
-		c.fenceUnownedPartitions(command)
+		c.releaseUnownedPartitions(command)
 	}
 	if command.GetRestoreCount() > c.state.RestoreCount {
 		c.state.SuspendedPartitions = slices.Sorted(slices.Values(command.SuspendedPartitions))
@@ -82,24 +82,24 @@ func IsOwnedSinceBefore(record *clusterpb.PartitionRecord, moveID uint64) bool {
 // getAssignedEpoch reports whether the directory assigns to the group the partition that operationID concerns, and not
 // only a later one of the same name.
 func getAssignedEpoch(
-	command *clusterpb.FenceStaleEpochs, name string, operationID uint64,
+	command *clusterpb.ApplyDirectoryOwnership, name string, operationID uint64,
 ) (epoch uint64, isAssigned bool) {
 	epoch, isAssigned = command.Epochs[name]
 	return epoch, isAssigned && operationID >= command.CreationIds[name]
 }
 
 // endOutgoingMoves gives each move the outcome that the directory shows. It stops at the first store that it removes.
-func (c *Catalog) endOutgoingMoves(command *clusterpb.FenceStaleEpochs) Effect {
+func (c *Catalog) endOutgoingMoves(command *clusterpb.ApplyDirectoryOwnership) Effect {
 	for _, id := range c.ListUnfinishedMoves() {
 		move := c.state.Moves[id]
 		switch epoch, isAssigned := getAssignedEpoch(command, move.Spec.Partition, id); {
-		case id > command.LastId, !c.isCoveredByFence(command, move.Spec.Partition),
+		case id > command.LastId, !c.isCoveredByOwnership(command, move.Spec.Partition),
 			slices.Contains(command.ContinuedMoveIds, id):
 			continue
 		case move.Decision == Undecided:
-			c.abortUndecidedMove(move, RestoreAbortReason)
+			c.abortUndecidedMove(move, ForcedRecoveryAbortReason)
 		case c.isRevertible(move) && isAssigned && epoch < move.Epoch:
-			c.revertCommit(move, RestoreAbortReason)
+			c.revertCommit(move, ForcedRecoveryAbortReason)
 		case move.Decision == Committed:
 			c.recordDelivery(move)
 		}
@@ -113,11 +113,11 @@ func (c *Catalog) endOutgoingMoves(command *clusterpb.FenceStaleEpochs) Effect {
 	return Effect{}
 }
 
-// fenceUnownedPartitions repeats the revocations that the disks may lack, and deletes the redirects of the partitions
+// releaseUnownedPartitions repeats the revocations that the disks may lack, and deletes the redirects of the partitions
 // that have returned to the group since.
-func (c *Catalog) fenceUnownedPartitions(command *clusterpb.FenceStaleEpochs) {
+func (c *Catalog) releaseUnownedPartitions(command *clusterpb.ApplyDirectoryOwnership) {
 	for name, record := range c.state.Partitions {
-		if !c.isCoveredByFence(command, name) {
+		if !c.isCoveredByOwnership(command, name) {
 			continue
 		}
 		if incoming := record.Incoming; incoming != nil && record.State != Absent && record.OutgoingMoveId == 0 &&

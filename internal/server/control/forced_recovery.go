@@ -40,7 +40,7 @@ func (a *orderedAction) acceptRestore(
 		return nil, err
 	}
 	previousCount := a.recorder.getProgress(target.id).RestoreCount
-	isNew := a.needsNewRestore(target.id) || a.hasOtherRestoredNodes(ctx, target)
+	isNew := a.needsNewForcedRecovery(target.id) || a.hasOtherRestoredNodes(ctx, target)
 	if isNew {
 		switch poll := a.refreshGroup(ctx, target, time.Now()); {
 		case poll.isAnswered && poll.status.RestoreCount == 0:
@@ -62,14 +62,14 @@ func (a *orderedAction) acceptRestore(
 		return nil
 	})
 	if err == nil && isNew {
-		if err = a.beginRestore(target.id, previousCount, restoredNodeIDs); isRepeated && isRejected(err) {
+		if err = a.beginForcedRecovery(target.id, previousCount, restoredNodeIDs); isRepeated && isRejected(err) {
 			err = newUnrepeatable("an earlier attempt of the request may have applied, and this one was refused: %s", getMessage(err))
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := a.waitForRestore(ctx, target); err != nil {
+	if err := a.waitForForcedRecovery(ctx, target); err != nil {
 		return nil, err
 	}
 	return a.getFreshStatus(ctx, target), nil
@@ -83,40 +83,40 @@ func checkNotInterrupted(ctx context.Context) error {
 	return nil
 }
 
-// isRestoreInProgress reports whether a restore is accepted, and the group has not reported its completion.
-func isRestoreInProgress(progress *clusterpb.GroupProgress) bool {
+// isForcedRecoveryInProgress reports whether a restore is accepted, and the group has not reported its completion.
+func isForcedRecoveryInProgress(progress *clusterpb.GroupProgress) bool {
 	return progress.RestoreCount > 0 && progress.MembersIndex == 0
 }
 
-// needsNewRestore is false while a restore of the group is in progress, unless a node is fenced in spite of it.
-func (s *session) needsNewRestore(groupID uint64) bool {
+// needsNewForcedRecovery is false while a restore of the group is in progress, unless a node is fenced in spite of it.
+func (s *session) needsNewForcedRecovery(groupID uint64) bool {
 	progress := s.recorder.getProgress(groupID)
-	for _, report := range s.listFencedMembers(groupID) {
+	for _, report := range s.listWaitingMembers(groupID) {
 		if report.RestoreCount == progress.RestoreCount {
 			return true
 		}
 	}
-	return !isRestoreInProgress(progress)
+	return !isForcedRecoveryInProgress(progress)
 }
 
-// listFencedMembers omits the reports of nodes that have been removed from the group.
-func (s *session) listFencedMembers(groupID uint64) map[uint64]fenceReport {
-	reports := s.recorder.listFenceReports(groupID)
-	maps.DeleteFunc(reports, func(nodeID uint64, _ fenceReport) bool {
+// listWaitingMembers omits the reports of nodes that have been removed from the group.
+func (s *session) listWaitingMembers(groupID uint64) map[uint64]admissionWaitReport {
+	reports := s.recorder.listAdmissionWaitReports(groupID)
+	maps.DeleteFunc(reports, func(nodeID uint64, _ admissionWaitReport) bool {
 		target, err := s.findGroupOfNode(nodeID)
 		return err != nil || target.id != groupID
 	})
 	return reports
 }
 
-// waitForRestore returns once target serves every partition that does not wait for an unavailable group.
-func (s *session) waitForRestore(ctx context.Context, target *group) error {
+// waitForForcedRecovery returns once target serves every partition that does not wait for an unavailable group.
+func (s *session) waitForForcedRecovery(ctx context.Context, target *group) error {
 	ctx, cancel := s.newCallContext(ctx, restoreTimeout)
 	defer cancel()
-	for isRestoreInProgress(s.recorder.getProgress(target.id)) {
+	for isForcedRecoveryInProgress(s.recorder.getProgress(target.id)) {
 		notify.Wake(target.wakeup)
 		if notify.Sleep(ctx, retryInterval) != nil {
-			return s.newRestorePendingError(target.id)
+			return s.newForcedRecoveryPendingError(target.id)
 		}
 	}
 	for {
@@ -126,13 +126,13 @@ func (s *session) waitForRestore(ctx context.Context, target *group) error {
 			return nil
 		}
 		if notify.Sleep(ctx, retryInterval) != nil {
-			return s.newRestorePendingError(target.id)
+			return s.newForcedRecoveryPendingError(target.id)
 		}
 	}
 }
 
-// newRestorePendingError says what the accepted restore of groupID waits for.
-func (s *session) newRestorePendingError(groupID uint64) error {
+// newForcedRecoveryPendingError says what the accepted restore of groupID waits for.
+func (s *session) newForcedRecoveryPendingError(groupID uint64) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	const format = "the restore of group %d is accepted; it completes once %s"
@@ -146,9 +146,9 @@ func (s *session) newRestorePendingError(groupID uint64) error {
 	return newDeferredByOutage(format, groupID, condition)
 }
 
-// beginRestore durably replaces a group's record by an empty one with the next restore count. It does nothing if
+// beginForcedRecovery durably replaces a group's record by an empty one with the next restore count. It does nothing if
 // a concurrent call has changed that count from previousCount.
-func (s *session) beginRestore(groupID, previousCount uint64, restoredNodeIDs []uint64) error {
+func (s *session) beginForcedRecovery(groupID, previousCount uint64, restoredNodeIDs []uint64) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.ctx.Err() != nil {
@@ -159,7 +159,7 @@ func (s *session) beginRestore(groupID, previousCount uint64, restoredNodeIDs []
 		return nil
 	}
 	incarnations, restoreCount := map[uint64]bool{}, progress.RestoreCount
-	for _, report := range s.listFencedMembers(groupID) {
+	for _, report := range s.listWaitingMembers(groupID) {
 		incarnations[report.Incarnation], restoreCount = true, max(restoreCount, report.RestoreCount)
 	}
 	delete(incarnations, 0)
@@ -185,38 +185,38 @@ func (s *session) beginRestore(groupID, previousCount uint64, restoredNodeIDs []
 	return nil
 }
 
-// needsFence reports whether status shows that the group has yet to complete an accepted restore.
-func (s *session) needsFence(status *bulkmoverpb.GroupStatus) bool {
+// needsDirectoryOwnership reports whether status shows that the group has yet to complete an accepted restore.
+func (s *session) needsDirectoryOwnership(status *bulkmoverpb.GroupStatus) bool {
 	progress := s.recorder.getProgress(status.Id)
 	return status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount &&
-		isRestoreInProgress(progress) && hasCheckedLeader(status)
+		isForcedRecoveryInProgress(progress) && hasCheckedLeader(status)
 }
 
-// fenceStaleEpochs completes an accepted restore, or ends the suspension of partitions, if status shows that either is
+// applyDirectoryOwnership completes an accepted restore, or ends the suspension of partitions, if status shows that either is
 // due. The group refuses their reads, writes and move commands until then.
-func (s *session) fenceStaleEpochs(target *group, status *bulkmoverpb.GroupStatus) (isFenced bool, err error) {
-	restoreCount, isRestoring := s.recorder.getProgress(target.id).RestoreCount, s.needsFence(status)
+func (s *session) applyDirectoryOwnership(target *group, status *bulkmoverpb.GroupStatus) (isFenced bool, err error) {
+	restoreCount, isInForcedRecovery := s.recorder.getProgress(target.id).RestoreCount, s.needsDirectoryOwnership(status)
 	suspendedNames := status.Inventory.GetSuspendedPartitions()
-	if !isRestoring && (len(suspendedNames) == 0 || status.RestoreCount != restoreCount) {
+	if !isInForcedRecovery && (len(suspendedNames) == 0 || status.RestoreCount != restoreCount) {
 		return false, nil
 	}
 	if err := s.suspendMoves(target.id, restoreCount,
-		func(name string) bool { return isRestoring || slices.Contains(suspendedNames, name) }); err != nil {
+		func(name string) bool { return isInForcedRecovery || slices.Contains(suspendedNames, name) }); err != nil {
 		return false, err
 	}
-	fence := s.newStaleEpochFence(target.id, restoreCount)
+	fence := s.newDirectoryOwnership(target.id, restoreCount)
 	isCovered := func(name string) bool { return fence != nil && !slices.Contains(fence.SuspendedPartitions, name) }
 	switch {
-	case !isRestoring && !slices.ContainsFunc(suspendedNames, isCovered):
+	case !isInForcedRecovery && !slices.ContainsFunc(suspendedNames, isCovered):
 		return false, nil
 	case fence == nil:
-		return false, s.newRestorePendingError(target.id)
+		return false, s.newForcedRecoveryPendingError(target.id)
 	}
-	return true, s.proposeFence(target, fence)
+	return true, s.proposeDirectoryOwnership(target, fence)
 }
 
-func (s *session) proposeFence(target *group, fence *clusterpb.FenceStaleEpochs) error {
-	command := &clusterpb.Command{Kind: &clusterpb.Command_FenceStaleEpochs{FenceStaleEpochs: fence}}
+func (s *session) proposeDirectoryOwnership(target *group, fence *clusterpb.ApplyDirectoryOwnership) error {
+	command := &clusterpb.Command{Kind: &clusterpb.Command_ApplyDirectoryOwnership{ApplyDirectoryOwnership: fence}}
 	for {
 		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 		response, err := target.leader.Propose(ctx, command)
@@ -228,14 +228,14 @@ func (s *session) proposeFence(target *group, fence *clusterpb.FenceStaleEpochs)
 	}
 }
 
-// newStaleEpochFence returns nil if the records are old, or can be: another group may own what they assign to this one.
-func (s *session) newStaleEpochFence(groupID, restoreCount uint64) *clusterpb.FenceStaleEpochs {
+// newDirectoryOwnership returns nil if the records are old, or can be: another group may own what they assign to this one.
+func (s *session) newDirectoryOwnership(groupID, restoreCount uint64) *clusterpb.ApplyDirectoryOwnership {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if !s.areRecordsConfirmed() {
 		return nil
 	}
-	fence := &clusterpb.FenceStaleEpochs{
+	fence := &clusterpb.ApplyDirectoryOwnership{
 		RestoreCount: restoreCount, LastId: s.lastID, Epochs: map[string]uint64{}, CreationIds: map[string]uint64{},
 		EndsOutgoingMoves: true, PreservesQuarantined: true, RemovedGroupIds: slices.Sorted(maps.Keys(s.removedGroupIDs)),
 	}

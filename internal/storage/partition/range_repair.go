@@ -22,26 +22,26 @@ import (
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-// errRangeReplaced ends an export view, whose snapshot lacks the records that a restore has removed since.
+// errRangeReplaced ends an export view, whose snapshot lacks the records that a range repair has removed since.
 var errRangeReplaced = errors.New("a damaged key range was replaced during the export")
 
-// Restore replaces one damaged key range with chunks from other copies of the partition.
+// RangeRepair replaces one damaged key range with chunks from other copies of the partition.
 //
 // The store is unchanged until Apply, so it keeps applying the log and exporting its intact records. Replicas that are
-// all damaged can therefore restore from each other. One goroutine at a time may use a Restore.
-type Restore struct {
+// all damaged can therefore repair from each other. One goroutine at a time may use a RangeRepair.
+type RangeRepair struct {
 	store    *Store
 	id       uint64
 	keyRange *clusterpb.KeyRange
 	// parts is in key order.
-	parts     []*restorePart
+	parts     []*rangeRepairPart
 	fileCount int
 	// replay is nil until the first ReplayWrite.
 	replay *resultReplay
 }
 
-// restorePart is every record of keyRange at one index of this group's log.
-type restorePart struct {
+// rangeRepairPart is every record of keyRange at one index of this group's log.
+type rangeRepairPart struct {
 	keyRange *clusterpb.KeyRange
 	// state is that of this group's store at that index.
 	state *clusterpb.StoreState
@@ -53,25 +53,25 @@ type restorePart struct {
 	changedKeys map[string]bool
 }
 
-// NewRestore returns a restore of keyRange, which must come from ListDamage. The caller must call Close.
-func (s *Store) NewRestore(keyRange *clusterpb.KeyRange) *Restore {
+// NewRangeRepair returns a range repair of keyRange, which must come from ListDamage. The caller must call Close.
+func (s *Store) NewRangeRepair(keyRange *clusterpb.KeyRange) *RangeRepair {
 	keyRange = &clusterpb.KeyRange{Start: keyRange.Start, End: s.findExciseEnd(keyRange.End)}
-	return &Restore{store: s, id: s.lastRestoreID.Add(1), keyRange: keyRange}
+	return &RangeRepair{store: s, id: s.lastRangeRepairID.Add(1), keyRange: keyRange}
 }
 
-// Close removes the restore's temporary files.
-func (r *Restore) Close() {
+// Close removes the range repair's temporary files.
+func (r *RangeRepair) Close() {
 	for number := range r.fileCount {
 		_ = r.store.engine.fs.Remove(r.getPath(number)) // Pebble has removed those that it ingested.
 	}
 }
 
 // getPath returns a name that the next Open removes after a crash.
-func (r *Restore) getPath(number int) string {
+func (r *RangeRepair) getPath(number int) string {
 	return r.store.engine.fs.PathJoin(r.store.directory, fmt.Sprintf("%srestore-%d-%d", ingestFilePrefix, r.id, number))
 }
 
-func (r *Restore) createFile() (path string, file vfs.File, err error) {
+func (r *RangeRepair) createFile() (path string, file vfs.File, err error) {
 	path = r.getPath(r.fileCount)
 	r.fileCount++
 	file, err = r.store.engine.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -81,13 +81,13 @@ func (r *Restore) createFile() (path string, file vfs.File, err error) {
 
 // TruncateRange ends the range after the last added chunk, of which there must be one. The key at which that chunk
 // ends can remain in the range, and is then still missing.
-func (r *Restore) TruncateRange() {
+func (r *RangeRepair) TruncateRange() {
 	r.keyRange.End = r.store.findExciseEnd(r.parts[len(r.parts)-1].keyRange.End)
 }
 
-// TruncateToFetchedRange is TruncateRange for a restore that can fetch no further key. It leaves nothing missing,
+// TruncateToFetchedRange is TruncateRange for a range repair that can fetch no further key. It leaves nothing missing,
 // and reports whether any of the range remains.
-func (r *Restore) TruncateToFetchedRange() (hasRange bool, _ error) {
+func (r *RangeRepair) TruncateToFetchedRange() (hasRange bool, _ error) {
 	for ; len(r.parts) > 0; r.parts = r.parts[:len(r.parts)-1] {
 		last := r.parts[len(r.parts)-1]
 		if r.TruncateRange(); bytes.Equal(r.keyRange.End, last.keyRange.End) {
@@ -107,7 +107,7 @@ func (r *Restore) TruncateToFetchedRange() (hasRange bool, _ error) {
 }
 
 // ListMissingRanges returns the parts of the range that the store covers and no added chunk holds.
-func (r *Restore) ListMissingRanges() keyrange.Set {
+func (r *RangeRepair) ListMissingRanges() keyrange.Set {
 	if r.isOverlay() {
 		return nil
 	}
@@ -120,15 +120,15 @@ func (r *Restore) ListMissingRanges() keyrange.Set {
 }
 
 // GetEnd returns the end of the range.
-func (r *Restore) GetEnd() []byte { return r.keyRange.End }
+func (r *RangeRepair) GetEnd() []byte { return r.keyRange.End }
 
 // GetMinIndex returns the oldest index from which the change index can bring a chunk up to date.
-func (r *Restore) GetMinIndex() uint64 { return r.store.GetState().ChangeIndexFloor }
+func (r *RangeRepair) GetMinIndex() uint64 { return r.store.GetState().ChangeIndexFloor }
 
 // GetMaxIndex returns the highest index of the added chunks.
-func (r *Restore) GetMaxIndex() uint64 { return r.getNewestState().GetAppliedIndex() }
+func (r *RangeRepair) GetMaxIndex() uint64 { return r.getNewestState().GetAppliedIndex() }
 
-func (r *Restore) getNewestState() (newest *clusterpb.StoreState) {
+func (r *RangeRepair) getNewestState() (newest *clusterpb.StoreState) {
 	for _, part := range r.parts {
 		if part.state.AppliedIndex > newest.GetAppliedIndex() {
 			newest = part.state
@@ -138,7 +138,7 @@ func (r *Restore) getNewestState() (newest *clusterpb.StoreState) {
 }
 
 // findPart returns the part whose range holds key, or nil.
-func (r *Restore) findPart(key []byte) *restorePart {
+func (r *RangeRepair) findPart(key []byte) *rangeRepairPart {
 	position := sort.Search(len(r.parts),
 		func(position int) bool { return bytes.Compare(r.parts[position].keyRange.Start, key) > 0 }) - 1
 	if position < 0 || !keyrange.ContainsKey(keyrange.Set{r.parts[position].keyRange}, key) {
@@ -149,12 +149,12 @@ func (r *Restore) findPart(key []byte) *restorePart {
 
 // AddChunk adds a chunk within the missing ranges, whose records are those of this group's store in state. It copies
 // the file, because a staged file with the same checksum can be a hard link to the damaged table.
-func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, path move.PathFunc) error {
+func (r *RangeRepair) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, path move.PathFunc) error {
 	if keyrange.IsEmpty(chunk.Range) || !keyrange.Contains(r.ListMissingRanges(), chunk.Range) {
 		return fmt.Errorf("chunk [%q, %q) is outside the ranges that the restore lacks",
 			chunk.Range.GetStart(), chunk.Range.GetEnd())
 	}
-	part := &restorePart{keyRange: chunk.Range, state: state}
+	part := &rangeRepairPart{keyRange: chunk.Range, state: state}
 	if chunk.File != nil {
 		partPath, file, err := r.createFile()
 		if err != nil {
@@ -167,12 +167,12 @@ func (r *Restore) AddChunk(chunk *clusterpb.Chunk, state *clusterpb.StoreState, 
 		}
 	}
 	r.parts = append(r.parts, part)
-	slices.SortFunc(r.parts, func(a, b *restorePart) int { return bytes.Compare(a.keyRange.Start, b.keyRange.Start) })
+	slices.SortFunc(r.parts, func(a, b *rangeRepairPart) int { return bytes.Compare(a.keyRange.Start, b.keyRange.Start) })
 	return nil
 }
 
 // NeedsRepair reports whether Apply would now put the store under repair, because a chunk is newer than the store.
-func (r *Restore) NeedsRepair() bool { return r.GetMaxIndex() > r.store.GetState().AppliedIndex }
+func (r *RangeRepair) NeedsRepair() bool { return r.GetMaxIndex() > r.store.GetState().AppliedIndex }
 
 // Apply replaces the range in one atomic and durable step. It refuses while a part of the range is missing, so no
 // record is removed without its replacement. Only the store's mutator may call it.
@@ -181,7 +181,7 @@ func (r *Restore) NeedsRepair() bool { return r.GetMaxIndex() > r.store.GetState
 // store then has the same records as before the damage, at the same index. If NeedsRepair, the store
 // matches no log index afterwards. FinishReplay ends that, or a repair that fetches the changes.
 // Either way it requests a rescan, which compares the records with the digest.
-func (r *Restore) Apply() error {
+func (r *RangeRepair) Apply() error {
 	s := r.store
 	return s.runMutation(func(state *clusterpb.StoreState) error {
 		if state.Repair != nil {
@@ -221,7 +221,7 @@ func (r *Restore) Apply() error {
 }
 
 // collectChangedKeys sets changedKeys of every part from the change index.
-func (r *Restore) collectChangedKeys() error {
+func (r *RangeRepair) collectChangedKeys() error {
 	view, err := r.store.NewView()
 	if err != nil {
 		return err
@@ -247,7 +247,7 @@ func (r *Restore) collectChangedKeys() error {
 
 // updatePart rewrites the table of part with the store's current values of the changed keys. A point read stops at
 // the newest table that has the key, so it does not reach the damaged table that held the older value.
-func (r *Restore) updatePart(part *restorePart) error {
+func (r *RangeRepair) updatePart(part *rangeRepairPart) error {
 	view, err := r.store.NewExportView()
 	if err != nil {
 		return err
@@ -257,7 +257,7 @@ func (r *Restore) updatePart(part *restorePart) error {
 }
 
 // rewritePart is updatePart with the values of view.
-func (r *Restore) rewritePart(part *restorePart, view *View) error {
+func (r *RangeRepair) rewritePart(part *rangeRepairPart, view *View) error {
 	s := r.store
 	path, file, err := r.createFile()
 	if err != nil {

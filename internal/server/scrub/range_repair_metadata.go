@@ -13,17 +13,17 @@ import (
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-// evictionDelay is how long a leader with damaged write results lets the restores of its peers run first.
+// evictionDelay is how long a leader with damaged write results lets the range repairs of its peers run first.
 const evictionDelay = 5 * time.Second
 
-// restoreMetadata replaces the damaged tables that hold no records. Damaged write results are collected from every copy.
+// repairMetadata replaces the damaged tables that hold no records. Damaged write results are collected from every copy.
 // If that fails, a repair fetches those of a peer that has just exported all of its own. Without one, the leader evicts them.
-func (s *Scrubber) restoreMetadata(ctx context.Context, local storeCopy, store *partition.Store) error {
+func (s *Scrubber) repairMetadata(ctx context.Context, local storeCopy, store *partition.Store) error {
 	err := local.RunTask(ctx, store, func(func()) error { return store.ResetMetadata() })
 	if !errors.Is(err, partition.ErrRangeDamaged) {
 		return err
 	}
-	if err = s.restoreResults(ctx, local, store, local.listPeerExporters(ctx)); err == nil {
+	if err = s.repairResults(ctx, local, store, local.listPeerExporters(ctx)); err == nil {
 		return nil
 	}
 	if hasResults, haveAllAnswered := local.checkPeerResults(ctx, store.GetState().AppliedIndex); !hasResults {
@@ -84,7 +84,7 @@ func (c storeCopy) checkPeerResults(ctx context.Context, minIndex uint64) (hasRe
 		response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, address, &clusterpb.ExportRequest{
 			StoreId: c.GetID(), Kind: &clusterpb.ExportRequest_Changes_{Changes: changes},
 			Priority: clusterpb.Priority_PRIORITY_REPAIR,
-		}, restoreExportTimeout)
+		}, rangeRepairExportTimeout)
 		if response.GetTransfer() != nil && report.State.AppliedIndex >= minIndex {
 			return true, haveAllAnswered
 		}

@@ -17,11 +17,11 @@ import (
 // be silent already, because it has heard of the restore first and is being opened again.
 const runningPeerAge = 3 * time.Second
 
-// errRestoreAccepted means that an operator has accepted a restore of the group since the replica was opened.
-var errRestoreAccepted = errors.New("an operator has accepted the group's restore from old disks")
+// errForcedRecoveryAccepted means that an operator has accepted a restore of the group since the replica was opened.
+var errForcedRecoveryAccepted = errors.New("an operator has accepted the group's restore from old disks")
 
-// errOutsideRestore means that such a restore goes on from a log that does not list this node.
-var errOutsideRestore = fmt.Errorf("%w: the group's accepted restore goes on from a log in which this node is no member",
+// errOutsideForcedRecovery means that such a restore goes on from a log that does not list this node.
+var errOutsideForcedRecovery = fmt.Errorf("%w: the group's accepted restore goes on from a log in which this node is no member",
 	errLostState)
 
 // observeRestoreCount records the restore count of a peer or of the control group. isInProgress is false once the group
@@ -31,16 +31,16 @@ func (p *peerSet) observeRestoreCount(restoreCount uint64, isInProgress bool, no
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if restoreCount > p.highestRestoreCount {
-		p.highestRestoreCount, p.isRestoreInProgress, p.restoredNodeIDs = restoreCount, isInProgress, nodeIDs
+		p.highestRestoreCount, p.isForcedRecoveryInProgress, p.restoredNodeIDs = restoreCount, isInProgress, nodeIDs
 	}
 }
 
-// checkRestoreCount returns errRestoreAccepted once a higher restore count than the replica's has been observed.
+// checkRestoreCount returns errForcedRecoveryAccepted once a higher restore count than the replica's has been observed.
 func (p *peerSet) checkRestoreCount() error {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if p.highestRestoreCount > p.restoreCount {
-		return errRestoreAccepted
+		return errForcedRecoveryAccepted
 	}
 	return nil
 }
@@ -51,35 +51,35 @@ func (p *peerSet) getRestoredNodeIDs() []uint64 {
 	return p.restoredNodeIDs
 }
 
-// classifyObservedRestore returns nil, errRestoreAccepted or errOutsideRestore.
-func (r *Replica) classifyObservedRestore() error {
+// classifyObservedForcedRecovery returns nil, errForcedRecoveryAccepted or errOutsideForcedRecovery.
+func (r *Replica) classifyObservedForcedRecovery() error {
 	err := r.peers.checkRestoreCount()
 	lastIndex, _ := r.log.GetLastPosition()
 	if ids := r.peers.getRestoredNodeIDs(); err != nil && lastIndex > 0 && len(ids) > 0 && !slices.Contains(ids, r.config.NodeID) {
-		return errOutsideRestore
+		return errOutsideForcedRecovery
 	}
 	return err
 }
 
-// checkRestoreCount returns errRestoreAccepted if a fenced replica must adopt a restore. Only one in progress concerns a
+// checkRestoreCount returns errForcedRecoveryAccepted if a fenced replica must adopt a restore. Only one in progress concerns a
 // damaged log. Its adoption cuts the log, which no operator has agreed to for a node that returns later.
 func (r *Replica) checkRestoreCount() error {
-	_, accepted := r.peers.getObservedRestore()
+	_, accepted := r.peers.getObservedForcedRecovery()
 	if r.logDamage != nil && accepted == nil || errors.Is(r.logDamage, errStorePastDamage) {
 		return nil
 	}
-	if err := r.classifyObservedRestore(); errors.Is(err, errRestoreAccepted) {
+	if err := r.classifyObservedForcedRecovery(); errors.Is(err, errForcedRecoveryAccepted) {
 		return err
 	}
 	return nil
 }
 
-// getObservedRestore returns the highest restore count. accepted is nil unless that restore is in progress.
-func (p *peerSet) getObservedRestore() (restoreCount uint64, accepted *clusterpb.AcceptedRestore) {
+// getObservedForcedRecovery returns the highest restore count. accepted is nil unless that restore is in progress.
+func (p *peerSet) getObservedForcedRecovery() (restoreCount uint64, accepted *clusterpb.AcceptedRecovery) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if p.isRestoreInProgress {
-		accepted = &clusterpb.AcceptedRestore{}
+	if p.isForcedRecoveryInProgress {
+		accepted = &clusterpb.AcceptedRecovery{}
 		for _, member := range p.metadata.Members {
 			known := p.peers[member.NodeId]
 			if member.Voter && known != nil && time.Since(known.answeredAt) < runningPeerAge {
@@ -90,28 +90,28 @@ func (p *peerSet) getObservedRestore() (restoreCount uint64, accepted *clusterpb
 	return p.highestRestoreCount, accepted
 }
 
-// adoptRestore stores the highest restore count without the knowledge that it voids, and returns ErrReopen. The log is
+// adoptForcedRecovery stores the highest restore count without the knowledge that it voids, and returns ErrReopen. The log is
 // unproven afterwards, because it can belong to the abandoned history.
-func (r *Replica) adoptRestore() (err error) {
+func (r *Replica) adoptForcedRecovery() (err error) {
 	if r.logDamage != nil {
-		r.logger.Warn("discarding the Raft log from its first damage on", "cause", errRestoreAccepted)
+		r.logger.Warn("discarding the Raft log from its first damage on", "cause", errForcedRecoveryAccepted)
 		return cmp.Or(r.log.DiscardDamagedSuffix(), ErrReopen)
 	}
 	// The exchanges of status go on meanwhile, so the stored metadata is a copy.
 	metadata := r.peers.getMetadata()
-	metadata.RestoreCount, metadata.AcceptedRestore = r.peers.getObservedRestore()
+	metadata.RestoreCount, metadata.AcceptedRecovery = r.peers.getObservedForcedRecovery()
 	metadata.AcknowledgedStates, metadata.Fence, metadata.RestoredNodeIds = nil, nil, r.peers.getRestoredNodeIDs()
 	advanceLogGeneration(metadata)
 	if metadata.Members, metadata.MembersIndex, err = r.readCommittedMembers(); err != nil {
 		return err
 	}
 	if metadata.MembersIndex == 0 {
-		metadata.InitialMembers = nil // Without members, forgetLostGroup could never discard these.
+		metadata.InitialMembers = nil // Without members, resetMembershipToSeeds could never discard these.
 	}
 	if metadata.MembersTerm, err = r.log.Term(metadata.MembersIndex); err != nil {
 		return err
 	}
-	r.logger.Warn("restarting the replica", "cause", errRestoreAccepted, "restore_count", metadata.RestoreCount)
+	r.logger.Warn("restarting the replica", "cause", errForcedRecoveryAccepted, "restore_count", metadata.RestoreCount)
 	if err := r.config.SyncMarker.WritePosition(syncmarker.Position{}); err != nil {
 		return err
 	}
@@ -147,8 +147,8 @@ func (r *Replica) readCommittedMembers() (members []*clusterpb.Member, index uin
 	return replayed.GetMembers(), index, nil
 }
 
-// isRestoring reports whether current can still own partitions at stale epochs. The control group has no epochs.
-func (r *Replica) isRestoring(current *catalog.Catalog) bool {
+// isInForcedRecovery reports whether current can still own partitions at stale epochs. The control group has no epochs.
+func (r *Replica) isInForcedRecovery(current *catalog.Catalog) bool {
 	return !r.config.IsControlGroup && current.GetRestoreCount() < r.peers.restoreCount
 }
 

@@ -46,12 +46,12 @@ func (s *testStore) damageRecord(keyIndex int) *clusterpb.KeyRange {
 	return damage.Ranges[0]
 }
 
-// addChunk adds the start of what restore lacks. It returns false if that is damaged at exporter.
-func (s *testStore) addChunk(restore *Restore, exporter *testStore) bool {
+// addChunk adds the start of what repair lacks. It returns false if that is damaged at exporter.
+func (s *testStore) addChunk(rangeRepair *RangeRepair, exporter *testStore) bool {
 	view, err := exporter.NewExportView()
 	requireNoError(s.t, err)
 	defer view.Close()
-	chunk, buffer, err := view.ExportChunk(s.t.Context(), restore.ListMissingRanges()[0], 48<<10, unpaced)
+	chunk, buffer, err := view.ExportChunk(s.t.Context(), rangeRepair.ListMissingRanges()[0], 48<<10, unpaced)
 	if errors.Is(err, ErrRangeDamaged) {
 		return false
 	}
@@ -64,21 +64,21 @@ func (s *testStore) addChunk(restore *Restore, exporter *testStore) bool {
 			newExported(s.t, nil, chunk.File, buffer).files[chunk.File.FormatChecksum()],
 		)
 	}
-	requireNoError(s.t, restore.AddChunk(chunk, view.GetState(), getStagedPath))
+	requireNoError(s.t, rangeRepair.AddChunk(chunk, view.GetState(), getStagedPath))
 	return true
 }
 
-// fetchRange returns a restore that has all of keyRange, each part from the first exporter that can read it.
-func (s *testStore) fetchRange(keyRange *clusterpb.KeyRange, exporters ...*testStore) *Restore {
+// fetchRange returns a range repair that has all of keyRange, each part from the first exporter that can read it.
+func (s *testStore) fetchRange(keyRange *clusterpb.KeyRange, exporters ...*testStore) *RangeRepair {
 	s.t.Helper()
-	restore := s.NewRestore(keyRange)
-	s.t.Cleanup(restore.Close)
-	for len(restore.ListMissingRanges()) > 0 {
-		if !slices.ContainsFunc(exporters, func(exporter *testStore) bool { return s.addChunk(restore, exporter) }) {
-			s.t.Fatalf("no exporter can read %v", restore.ListMissingRanges()[0])
+	rangeRepair := s.NewRangeRepair(keyRange)
+	s.t.Cleanup(rangeRepair.Close)
+	for len(rangeRepair.ListMissingRanges()) > 0 {
+		if !slices.ContainsFunc(exporters, func(exporter *testStore) bool { return s.addChunk(rangeRepair, exporter) }) {
+			s.t.Fatalf("no exporter can read %v", rangeRepair.ListMissingRanges()[0])
 		}
 	}
-	return restore
+	return rangeRepair
 }
 
 // requireIntact checks the records, also after a power loss, and that a whole scrub finds no damage.
@@ -103,7 +103,7 @@ func TestRestoreFromOlderCopyKeepsLaterWrites(t *testing.T) {
 			replicas, random := newReplicas(t, 2), newRandom(seed)
 			store, older := replicas[0], replicas[1]
 			keyRange := store.damageRecord(damagedKeyIndex)
-			restore := store.fetchRange(keyRange, older)
+			rangeRepair := store.fetchRange(keyRange, older)
 			for range 100 {
 				// The keys are in the damaged table and beyond its end, but not in the damaged block.
 				key := formatKey(damagedKeyIndex + 20 + random.IntN(120))
@@ -121,7 +121,7 @@ func TestRestoreFromOlderCopyKeepsLaterWrites(t *testing.T) {
 			}
 			state := storemachine.CopyState(store.GetState())
 			state.PendingRescanCount++
-			requireNoError(t, restore.Apply())
+			requireNoError(t, rangeRepair.Apply())
 			requireEqualMessages(t, store.GetState(), state)
 			store.requireIntact(store.model)
 		})
@@ -134,12 +134,12 @@ func TestReplicasWithAdjacentDamagedBlocksRestoreEachOther(t *testing.T) {
 	for position, replica := range replicas {
 		keyRanges = append(keyRanges, replica.damageRecord(damagedKeyIndex+17*position))
 	}
-	var restores []*Restore
+	var rangeRepairs []*RangeRepair
 	for position, replica := range replicas {
-		restores = append(restores, replica.fetchRange(keyRanges[position], replicas...))
+		rangeRepairs = append(rangeRepairs, replica.fetchRange(keyRanges[position], replicas...))
 	}
 	for position, replica := range replicas {
-		requireNoError(t, restores[position].Apply())
+		requireNoError(t, rangeRepairs[position].Apply())
 		replica.requireIntact(replica.model)
 	}
 }
@@ -153,8 +153,8 @@ func TestStoreStoppedByDamageIsRepairedFromNewerCopy(t *testing.T) {
 		Mutations: []*bulkmoverpb.Mutation{newDelete(formatKey(damagedKeyIndex))},
 	}}})
 	requireError(t, err, ErrRangeDamaged)
-	restore := store.fetchRange(keyRange, newer)
-	requireNoError(t, restore.Apply())
+	rangeRepair := store.fetchRange(keyRange, newer)
+	requireNoError(t, rangeRepair.Apply())
 	newer.write(newDelete(formatKey(damagedKeyIndex + 1)))
 	restarted := store.cloneAfterPowerLoss()
 	if restarted.GetState().Repair == nil {
@@ -172,10 +172,10 @@ func TestStoreStoppedByDamageReplaysItsLogToTheNewestChunk(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			replicas, random := newReplicas(t, 2), newRandom(seed)
 			store, newer := replicas[0], replicas[1]
-			restore := store.NewRestore(store.damageRecord(damagedKeyIndex))
-			defer restore.Close()
+			rangeRepair := store.NewRangeRepair(store.damageRecord(damagedKeyIndex))
+			defer rangeRepair.Close()
 			var writes []IndexedWrite
-			for len(restore.ListMissingRanges()) > 0 {
+			for len(rangeRepair.ListMissingRanges()) > 0 {
 				for range 150 {
 					key := formatKey(damagedKeyIndex - 60 + 4*random.IntN(50))
 					write := &clusterpb.Write{
@@ -197,13 +197,13 @@ func TestStoreStoppedByDamageReplaysItsLogToTheNewestChunk(t *testing.T) {
 					requireNoError(t, err)
 					newer.model.applyWrite(write)
 				}
-				store.addChunk(restore, newer)
+				store.addChunk(rangeRepair, newer)
 			}
-			requireNoError(t, restore.Apply())
+			requireNoError(t, rangeRepair.Apply())
 			for _, write := range writes {
-				requireNoError(t, restore.ReplayWrite(write))
+				requireNoError(t, rangeRepair.ReplayWrite(write))
 			}
-			requireNoError(t, restore.FinishReplay())
+			requireNoError(t, rangeRepair.FinishReplay())
 			if store.getIndex() != newer.getIndex() {
 				t.Fatalf("the store is at index %d; expected %d", store.getIndex(), newer.getIndex())
 			}
@@ -215,10 +215,10 @@ func TestStoreStoppedByDamageReplaysItsLogToTheNewestChunk(t *testing.T) {
 func TestChunkOlderThanTheChangeIndexIsRefused(t *testing.T) {
 	replicas := newReplicas(t, 2)
 	store := replicas[0]
-	restore := store.fetchRange(store.damageRecord(damagedKeyIndex), replicas[1])
+	rangeRepair := store.fetchRange(store.damageRecord(damagedKeyIndex), replicas[1])
 	store.write(newDelete(formatKey(damagedKeyIndex + 30)))
 	requireNoError(t, store.ResetMetadata())
-	requireError(t, restore.Apply(), storemachine.ErrBelowFloor)
+	requireError(t, rangeRepair.Apply(), storemachine.ErrBelowFloor)
 }
 
 func TestDamagedMetadataIsRewrittenFromMemory(t *testing.T) {
@@ -255,8 +255,8 @@ func TestReplacementHidesNoRecordFromConcurrentReads(t *testing.T) {
 		})
 	}
 	for range 50 {
-		restore := store.fetchRange(newRange(formatKey(damagedKeyIndex), formatKey(damagedKeyIndex+1)), replicas[1])
-		requireNoError(t, restore.Apply())
+		rangeRepair := store.fetchRange(newRange(formatKey(damagedKeyIndex), formatKey(damagedKeyIndex+1)), replicas[1])
+		requireNoError(t, rangeRepair.Apply())
 	}
 	// The snapshot has lost the record, and must not export that as a deletion.
 	_, _, err = exportView.Get(key)

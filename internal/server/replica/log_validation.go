@@ -17,12 +17,12 @@ import (
 // floorReportDelay is how long a group may lack a leader before a replica reports that its vote floor is a cause.
 const floorReportDelay = 10 * time.Second
 
-// logProof says whether the log is known to hold all that its replica ID has acknowledged.
+// logValidationState says whether the log is known to hold all that its replica ID has acknowledged.
 //
 // A log is proven if this process created it, if it reaches its sync marker, or once it has reached voteFloor. Any
 // other log can be an old copy. Its replica is admitted only with the answers that checkUnprovenLog demands, and then
 // supports no candidate whose log is behind voteFloor. See journal/bug-old-disk-votes.md.
-type logProof struct {
+type logValidationState struct {
 	isProven atomic.Bool
 	// rollbackError is an errLostState if the log was behind its sync marker when it was opened.
 	rollbackError error
@@ -88,7 +88,7 @@ func (r *Replica) startSyncMarker(generation uint64) error {
 func (r *Replica) markLogProven() error {
 	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
 		advanceLogGeneration(metadata)
-		metadata.AcceptedRestore = nil
+		metadata.AcceptedRecovery = nil
 	})
 	if err := r.saveMetadata(); err != nil {
 		return err
@@ -102,7 +102,7 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 	// isChecked is set after the first answer is stored, so it must be read first.
 	isChecked := r.control.isChecked.Load()
 	witnessIDs, answeredAt := r.control.progress.Load().GetAwaitedGroups(), r.control.answeredAt.Load()
-	needsNoCheck := r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRestore != nil
+	needsNoCheck := r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRecovery != nil
 	r.proof.isWaitingForVoter.Store(!needsNoCheck && answers.absentNodeID != 0)
 	switch {
 	case needsNoCheck:
@@ -171,7 +171,7 @@ func (r *Replica) startProof(answers peerAnswers) error {
 		})
 	}
 	r.proof.voteFloor = answers.latestLogEnd
-	accepted := r.peers.getMetadata().AcceptedRestore.GetVoteFloor()
+	accepted := r.peers.getMetadata().AcceptedRecovery.GetVoteFloor()
 	if comparePositions(accepted.GetPosition(), answers.latestLogEnd.GetPosition()) > 0 {
 		r.proof.voteFloor = accepted
 	}
@@ -200,7 +200,7 @@ func (r *Replica) completeProof(leaderlessDuration time.Duration) error {
 			"which has not been elected. Repair or stop that node. %s", r.proof.voteFloor.NodeId, r.describeOverride()))
 		return nil
 	}
-	r.control.fenceReason.Store(nil)
+	r.control.admissionWaitReason.Store(nil)
 	if isBehind {
 		return nil
 	}

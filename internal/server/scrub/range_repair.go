@@ -18,21 +18,21 @@ import (
 )
 
 const (
-	peerCallTimeout     = time.Second
-	restorePollInterval = 100 * time.Millisecond
-	// restoreExportTimeout covers the export of one chunk at the lowest pacing rate.
-	restoreExportTimeout = time.Minute
-	// The delay after a failed restore doubles up to maxRestoreBackoff.
-	maxRestoreBackoff = 10 * time.Second
-	// A store's restores count as failing once that delay has reached failingRestoreBackoff.
-	failingRestoreBackoff = 5 * time.Second
-	// maxRestoreChunkCount bounds the temporary files of a restore, and the rewriting that delays the store's queue. A
+	peerCallTimeout         = time.Second
+	rangeRepairPollInterval = 100 * time.Millisecond
+	// rangeRepairExportTimeout covers the export of one chunk at the lowest pacing rate.
+	rangeRepairExportTimeout = time.Minute
+	// The delay after a failed range repair doubles up to maxRangeRepairBackoff.
+	maxRangeRepairBackoff = 10 * time.Second
+	// A store's range repairs count as failing once that delay has reached failingRangeRepairBackoff.
+	failingRangeRepairBackoff = 5 * time.Second
+	// maxRangeRepairChunkCount bounds the temporary files of a range repair, and the rewriting that delays the store's queue. A
 	// table of an upper level can span the whole partition, so its range is replaced in pieces of this many chunks.
-	maxRestoreChunkCount = 16
+	maxRangeRepairChunkCount = 16
 )
 
-// RunRestores replaces the damaged key ranges of each copy until ctx ends, whichever read has found them.
-func (s *Scrubber) RunRestores(ctx context.Context) error {
+// RunRangeRepairs replaces the damaged key ranges of each copy until ctx ends, whichever read has found them.
+func (s *Scrubber) RunRangeRepairs(ctx context.Context) error {
 	type retry struct {
 		at      time.Time
 		backoff time.Duration
@@ -41,7 +41,7 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	checks.Go(func() { s.runObsoleteChecks(ctx) })
-	for ; ctx.Err() == nil; _ = notify.WaitForWakeup(ctx, s.wakeRestores, restorePollInterval) {
+	for ; ctx.Err() == nil; _ = notify.WaitForWakeup(ctx, s.wakeRangeRepairs, rangeRepairPollInterval) {
 		previousRetries := retries
 		retries = map[uint64]retry{}
 		for _, local := range s.listCopies() {
@@ -50,7 +50,7 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 				continue
 			}
 			previous := previousRetries[local.GetID()]
-			store.SetRestoreFailing(previous.backoff >= failingRestoreBackoff)
+			store.SetRangeRepairFailing(previous.backoff >= failingRangeRepairBackoff)
 			if store.GetDamagedTableCount() == 0 {
 				local.removeUnlistedFiles(store)
 				local.trimChangeIndex(ctx, store)
@@ -58,8 +58,8 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 			}
 			if time.Now().Before(previous.at) {
 				retries[local.GetID()] = previous
-			} else if err := s.restoreStore(ctx, local, store); err != nil && ctx.Err() == nil {
-				backoff := min(max(2*previous.backoff, restorePollInterval), maxRestoreBackoff)
+			} else if err := s.repairStore(ctx, local, store); err != nil && ctx.Err() == nil {
+				backoff := min(max(2*previous.backoff, rangeRepairPollInterval), maxRangeRepairBackoff)
 				retries[local.GetID()] = retry{at: time.Now().Add(backoff), backoff: backoff}
 				local.getLogger().Error("restoring a damaged key range failed, and will be retried", "error", err)
 			}
@@ -68,35 +68,35 @@ func (s *Scrubber) RunRestores(ctx context.Context) error {
 	return nil
 }
 
-// restoreStore tries once to replace each damaged part of store.
-func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *partition.Store) error {
+// repairStore tries once to replace each damaged part of store.
+func (s *Scrubber) repairStore(ctx context.Context, local storeCopy, store *partition.Store) error {
 	damage, err := store.ListDamage()
 	if err != nil {
 		return err
 	}
 	var errs []error
-	initialCount := s.restoredRangeCount.Load()
+	initialCount := s.repairedRangeCount.Load()
 	if damage.IncludesMetadata {
-		if err := s.restoreMetadata(ctx, local, store); err != nil {
+		if err := s.repairMetadata(ctx, local, store); err != nil {
 			errs = append(errs, err)
 		} else {
-			s.restoredRangeCount.Add(1)
+			s.repairedRangeCount.Add(1)
 		}
 	}
-	if len(damage.Ranges) > 0 && s.mustPostponeRestore(ctx, local) {
-		damage.Ranges, errs = nil, append(errs, errRestorePostponed)
+	if len(damage.Ranges) > 0 && s.mustPostponeRangeRepair(ctx, local) {
+		damage.Ranges, errs = nil, append(errs, errRangeRepairPostponed)
 	}
 	for _, keyRange := range damage.Ranges {
 		if partition.GetUsable(local.StoreReplica) != store {
 			break // A repair follows the previous restore.
 		}
-		if err := s.restoreRange(ctx, local, store, keyRange); err != nil {
+		if err := s.repairRange(ctx, local, store, keyRange); err != nil {
 			errs = append(errs, fmt.Errorf("key range [%q, %q): %w", keyRange.Start, keyRange.End, err))
 		}
 	}
 	_, err = store.ListDamage() // It forgets the tables that were replaced.
 	notify.Wake(s.wakeScrub)
-	if s.restoredRangeCount.Load() != initialCount {
+	if s.repairedRangeCount.Load() != initialCount {
 		return nil // The parts that failed must not delay the next piece of the others.
 	}
 	err = errors.Join(append(errs, err)...)
@@ -106,12 +106,12 @@ func (s *Scrubber) restoreStore(ctx context.Context, local storeCopy, store *par
 	return err
 }
 
-// restoreRange replaces the pieces of keyRange that lie between keys which no copy can export, or else its first piece.
+// repairRange replaces the pieces of keyRange that lie between keys which no copy can export, or else its first piece.
 // ListDamage then returns the rest.
 //
-// A restore stops the copy from serving until its rescan has ended. So nothing is replaced while keyRange has failed
-// blocks and no copy can export a key of any: the copy can read the other records of keyRange without a restore.
-func (s *Scrubber) restoreRange(
+// A range repair stops the copy from serving until its rescan has ended. So nothing is replaced while keyRange has failed
+// blocks and no copy can export a key of any: the copy can read the other records of keyRange without a range repair.
+func (s *Scrubber) repairRange(
 	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) error {
 	failedRanges, err := store.ListFailedRanges(keyRange)
@@ -135,7 +135,7 @@ func (s *Scrubber) restoreRange(
 			}
 			var end []byte
 			if err == nil {
-				end, err = s.restorePieceFromAnyCopy(ctx, local, store, piece)
+				end, err = s.repairPieceFromAnyCopy(ctx, local, store, piece)
 			}
 			unreadable, isUnreadable := errors.AsType[*move.UnreadableKeyError](err)
 			if isUnreadable {
@@ -155,48 +155,48 @@ func selectHigherKey(a, b []byte) []byte { return slices.MaxFunc([][]byte{a, b},
 func (s *Scrubber) checkRangeIsExportable(
 	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) error {
-	restore := store.NewRestore(keyRange)
-	defer restore.Close()
-	return s.fetchMissingRanges(ctx, local, restore, &olderCopies{isAllowed: true})
+	rangeRepair := store.NewRangeRepair(keyRange)
+	defer rangeRepair.Close()
+	return s.fetchMissingRanges(ctx, local, rangeRepair, &olderCopies{isAllowed: true})
 }
 
-// restorePieceFromAnyCopy is restorePiece, which it repeats without the older copies if their chunks do not apply.
-func (s *Scrubber) restorePieceFromAnyCopy(
+// repairPieceFromAnyCopy is repairPiece, which it repeats without the older copies if their chunks do not apply.
+func (s *Scrubber) repairPieceFromAnyCopy(
 	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange,
 ) (end []byte, _ error) {
 	older := &olderCopies{isAllowed: true}
-	end, err := s.restorePiece(ctx, local, store, keyRange, older)
+	end, err := s.repairPiece(ctx, local, store, keyRange, older)
 	if err != nil && older.isUsed {
-		end, err = s.restorePiece(ctx, local, store, keyRange, &olderCopies{})
+		end, err = s.repairPiece(ctx, local, store, keyRange, &olderCopies{})
 	}
 	if err == nil {
-		s.restoredRangeCount.Add(1)
+		s.repairedRangeCount.Add(1)
 		local.getLogger().Info("a damaged key range was replaced")
-		notify.Wake(s.wakeRestores) // The next piece follows at once.
+		notify.Wake(s.wakeRangeRepairs) // The next piece follows at once.
 	}
 	return end, err
 }
 
-// restorePiece replaces the start of keyRange, and returns the end of that piece.
-func (s *Scrubber) restorePiece(
+// repairPiece replaces the start of keyRange, and returns the end of that piece.
+func (s *Scrubber) repairPiece(
 	ctx context.Context, local storeCopy, store *partition.Store, keyRange *clusterpb.KeyRange, older *olderCopies,
 ) (end []byte, _ error) {
-	restore := store.NewRestore(keyRange)
-	defer restore.Close()
-	if err := s.fetchMissingRanges(ctx, local, restore, older); err != nil {
+	rangeRepair := store.NewRangeRepair(keyRange)
+	defer rangeRepair.Close()
+	if err := s.fetchMissingRanges(ctx, local, rangeRepair, older); err != nil {
 		return nil, err
 	}
 	// This returns early if the damage keeps the copy from applying a write. A replay then brings it to that index.
-	_ = local.Read(ctx, restore.GetMaxIndex(), func(move.Store) error { return nil })
-	return restore.GetEnd(), local.RunTask(ctx, store, func(stopServing func()) error {
-		if !restore.NeedsRepair() {
-			return restore.Apply()
+	_ = local.Read(ctx, rangeRepair.GetMaxIndex(), func(move.Store) error { return nil })
+	return rangeRepair.GetEnd(), local.RunTask(ctx, store, func(stopServing func()) error {
+		if !rangeRepair.NeedsRepair() {
+			return rangeRepair.Apply()
 		}
 		stopServing()
-		if err := restore.Apply(); err != nil {
+		if err := rangeRepair.Apply(); err != nil {
 			return err
 		}
-		if err := local.replayEntries(store, restore); err != nil {
+		if err := local.replayEntries(store, rangeRepair); err != nil {
 			local.getLogger().Info("the log cannot bring the copy to its restored range; a repair does", "error", err)
 		}
 		return nil

@@ -9,16 +9,16 @@ import (
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-// A restored chunk can be newer than its store: a write reads its key's previous record, so damage can stop the store
+// A repaired chunk can be newer than its store: a write reads its key's previous record, so damage can stop the store
 // from applying the log while its peers advance. The store then catches up from its own log. It replays each write,
 // and skips the keys whose chunk already includes that write. It cannot fetch the changes from a peer instead,
-// because a peer's own restore empties its change index.
+// because a peer's own repair empties its change index.
 //
 // The store is under repair throughout. If the replay fails or is interrupted, an ordinary repair continues.
 
 // ReplayWrite follows an Apply that has begun a repair. The caller passes, in order, every write above the store's
 // applied index through GetMaxIndex, and then calls FinishReplay. Only the store's mutator may call either.
-func (r *Restore) ReplayWrite(write IndexedWrite) error {
+func (r *RangeRepair) ReplayWrite(write IndexedWrite) error {
 	s := r.store
 	return s.runMutation(func(state *clusterpb.StoreState) error {
 		mutations := slices.DeleteFunc(
@@ -54,7 +54,7 @@ func (r *Restore) ReplayWrite(write IndexedWrite) error {
 // isReplayedConditionMet evaluates the condition of a replayed write. If the key's chunk already includes the write,
 // the earlier value is lost, and the condition is assumed to be met. No record depends on that assumption, and
 // FinishReplay detects a write result that it has made wrong.
-func (r *Restore) isReplayedConditionMet(write IndexedWrite, hasOtherMutations bool) (bool, error) {
+func (r *RangeRepair) isReplayedConditionMet(write IndexedWrite, hasOtherMutations bool) (bool, error) {
 	condition := write.Write.GetCondition()
 	switch {
 	case condition == nil:
@@ -104,7 +104,7 @@ func (r *resultReplay) AddResult(result storemachine.StoredResult) error {
 func (r *resultReplay) EvictResults(uint64) error { return nil }
 
 // containsWrite reports whether a chunk holds key at index or later.
-func (r *Restore) containsWrite(key []byte, index uint64) bool {
+func (r *RangeRepair) containsWrite(key []byte, index uint64) bool {
 	part := r.findPart(key)
 	return part != nil && part.state.AppliedIndex >= index
 }
@@ -112,7 +112,7 @@ func (r *Restore) containsWrite(key []byte, index uint64) bool {
 // FinishReplay ends the repair at the state of the newest chunk. If the replay's write results differ from that
 // state's, it discards them and returns ErrDigestMismatch. The ordinary repair then needs only those results and later
 // changes.
-func (r *Restore) FinishReplay() error {
+func (r *RangeRepair) FinishReplay() error {
 	newest := r.getNewestState()
 	err := r.store.runMutation(func(state *clusterpb.StoreState) error {
 		state.Repair = &clusterpb.Checkpoint{

@@ -13,8 +13,8 @@ import (
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-// restoreResults replaces the store's write results with the intact parts of every copy of the partition.
-func (s *Scrubber) restoreResults(ctx context.Context, local storeCopy, store *partition.Store, peers []exporter) error {
+// repairResults replaces the store's write results with the intact parts of every copy of the partition.
+func (s *Scrubber) repairResults(ctx context.Context, local storeCopy, store *partition.Store, peers []exporter) error {
 	exporters := append([]exporter{{address: s.config.Address, storeID: local.GetID()}}, peers...)
 	exporters = append(exporters, local.listSourceExporters(ctx, s.findPartition(local.GetID()))...)
 	exporters = append(exporters, local.listDestinationExporters(ctx)...)
@@ -35,7 +35,7 @@ func (s *Scrubber) restoreResults(ctx context.Context, local storeCopy, store *p
 	if len(results) == 0 {
 		return errors.New("the write results have been evicted")
 	}
-	return local.RunTask(ctx, store, func(func()) error { return store.RestoreResults(results) })
+	return local.RunTask(ctx, store, func(func()) error { return store.RepairResults(results) })
 }
 
 // listDestinationExporters returns, for a kept copy, the nodes to which its partition has moved.
@@ -89,7 +89,7 @@ func (c storeCopy) fetchResultsFrom(
 	response, err := transfer.CallOnce[*clusterpb.ExportResponse](ctx, c.config.CallPeer, from.address, &clusterpb.ExportRequest{
 		StoreId: from.storeID, Kind: &clusterpb.ExportRequest_Changes_{Changes: changes},
 		Priority: clusterpb.Priority_PRIORITY_REPAIR, OmitsDamage: true, FromSuperseded: from.isSuperseded,
-	}, restoreExportTimeout)
+	}, rangeRepairExportTimeout)
 	file := response.GetTransfer().GetChanges().GetFile()
 	if file == nil {
 		return nil, err

@@ -46,15 +46,15 @@ func TestResultsAreRestoredFromReplicasWithDifferentDamage(t *testing.T) {
 	requireError(t, err, ErrRangeDamaged)
 
 	results := store.exportReadableResults(0)
-	if store.RestoreResults(results) == nil {
+	if store.RepairResults(results) == nil {
 		t.Fatalf("the store accepted only %d results", len(results))
 	}
 	results = append(results, replicas[1].exportReadableResults(results[len(results)-1].Position)...)
 	altered := slices.Clone(results)
-	if altered[1200].Version++; store.RestoreResults(altered) == nil {
+	if altered[1200].Version++; store.RepairResults(altered) == nil {
 		t.Fatal("the store accepted an altered result")
 	}
-	requireNoError(t, store.RestoreResults(results[:len(results)-1]))
+	requireNoError(t, store.RepairResults(results[:len(results)-1]))
 	actual, err := store.ApplyWrites(repeated)
 	requireNoError(t, err)
 	expected, err := original.ApplyWrites(repeated)
@@ -70,6 +70,6 @@ func TestResultsAreRestoredFromReplicasWithDifferentDamage(t *testing.T) {
 	checkStore()
 
 	laterResult := storemachine.StoredResult{Position: results[len(results)-1].Position + 1}
-	requireNoError(t, store.RestoreResults(append(results, laterResult)))
+	requireNoError(t, store.RepairResults(append(results, laterResult)))
 	checkStore()
 }

@@ -33,7 +33,7 @@ func TestFenceRemovesOnlyStaleEpochs(t *testing.T) {
 		&clusterpb.Command{Kind: &clusterpb.Command_PutMove{PutMove: &clusterpb.MoveSpec{Id: 7, Partition: "moving"}}},
 	)
 
-	fence := &clusterpb.Command{Kind: &clusterpb.Command_FenceStaleEpochs{FenceStaleEpochs: &clusterpb.FenceStaleEpochs{
+	fence := &clusterpb.Command{Kind: &clusterpb.Command_ApplyDirectoryOwnership{ApplyDirectoryOwnership: &clusterpb.ApplyDirectoryOwnership{
 		RestoreCount: 1, LastId: 20, Epochs: map[string]uint64{"resident": 1, "returned": 3}, IncomingMoveIds: []uint64{5},
 	}}}
 	var removedIDs []uint64
@@ -60,7 +60,7 @@ func TestFenceRemovesOnlyStaleEpochs(t *testing.T) {
 			Aborted,
 		)
 	}
-	fence.GetFenceStaleEpochs().Epochs = nil
+	fence.GetApplyDirectoryOwnership().Epochs = nil
 	if effect := applyCommand(fence); effect != (Effect{}) {
 		t.Errorf("a delayed command of the completed restore has the effect %+v", effect)
 	}

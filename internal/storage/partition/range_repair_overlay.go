@@ -10,10 +10,10 @@ import (
 )
 
 // AddOverlay is for a range that no copy can export whole. records are in key order, and are the values or deletions of
-// single keys in this group's store in state. If the store cannot read some of them, and the restore has no chunk, it
+// single keys in this group's store in state. If the store cannot read some of them, and the range repair has no chunk, it
 // returns true. Apply then writes those keys over the damage, and removes nothing. Once an upper table's current keys
 // are all overwritten, CheckDamageIsObsolete succeeds.
-func (r *Restore) AddOverlay(records []*bulkmoverpb.Mutation, state *clusterpb.StoreState) (isAdded bool, _ error) {
+func (r *RangeRepair) AddOverlay(records []*bulkmoverpb.Mutation, state *clusterpb.StoreState) (isAdded bool, _ error) {
 	if len(r.parts) > 0 {
 		return false, nil
 	}
@@ -29,16 +29,16 @@ func (r *Restore) AddOverlay(records []*bulkmoverpb.Mutation, state *clusterpb.S
 		}
 		if _, _, err := view.PeekValue(record.Key); errors.Is(err, ErrRangeDamaged) {
 			keyRange := &clusterpb.KeyRange{Start: record.Key, End: getNextKey(record.Key)}
-			r.parts = append(r.parts, &restorePart{keyRange: keyRange, state: state, record: record})
+			r.parts = append(r.parts, &rangeRepairPart{keyRange: keyRange, state: state, record: record})
 		}
 	}
 	return r.isOverlay(), nil
 }
 
-func (r *Restore) isOverlay() bool { return len(r.parts) > 0 && r.parts[0].record != nil }
+func (r *RangeRepair) isOverlay() bool { return len(r.parts) > 0 && r.parts[0].record != nil }
 
 // applyOverlay durably writes state, and the records whose keys the store has not written since.
-func (r *Restore) applyOverlay(state *clusterpb.StoreState) error {
+func (r *RangeRepair) applyOverlay(state *clusterpb.StoreState) error {
 	// A read can see a batch before the store publishes its state, which must already request the rescan.
 	if err := r.store.commitState(state); err != nil {
 		return err

@@ -33,16 +33,16 @@ func TestFenceSurvivesRestartUntilRestoreIsAccepted(t *testing.T) {
 		r.control.isChecked.Store(false)
 		r.control.progress.Store(&clusterpb.GroupProgress{})
 		cause := fmt.Errorf("%w: details", kind)
-		if err := r.runFenced(canceled, cause); !errors.Is(err, context.Canceled) {
-			t.Fatalf("runFenced returned %v; expected a cancellation", err)
+		if err := r.runExcluded(canceled, cause); !errors.Is(err, context.Canceled) {
+			t.Fatalf("runExcluded returned %v; expected a cancellation", err)
 		}
 		r, fs = reopenAfterCrash(t, r, fs)
 		if _, err := r.tryAdmission(t.Context()); !errors.Is(err, kind) || err.Error() != cause.Error() {
 			t.Errorf("admission after a restart returned %v; expected %v", err, cause)
 		}
 		r.peers.observeRestoreCount(1, true)
-		if err := r.runFenced(t.Context(), r.waitForAdmission(t.Context())); !errors.Is(err, ErrReopen) {
-			t.Fatalf("runFenced returned %v after an accepted restore; expected %v", err, ErrReopen)
+		if err := r.runExcluded(t.Context(), r.waitForAdmission(t.Context())); !errors.Is(err, ErrReopen) {
+			t.Fatalf("runExcluded returned %v after an accepted restore; expected %v", err, ErrReopen)
 		}
 		r, _ = reopenAfterCrash(t, r, fs)
 		requireNoError(t, r.checkLostState())

@@ -14,22 +14,22 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// storedFenceError is the errDiverged or errLostState that fenced the replica before it was opened.
-type storedFenceError struct{ fence *clusterpb.ReplicaFence }
+// storedExclusionError is the errDiverged or errLostState that fenced the replica before it was opened.
+type storedExclusionError struct{ fence *clusterpb.ReplicaExclusion }
 
-func (e storedFenceError) Error() string { return e.fence.Reason }
+func (e storedExclusionError) Error() string { return e.fence.Reason }
 
-func (e storedFenceError) Unwrap() error {
+func (e storedExclusionError) Unwrap() error {
 	if e.fence.Diverged {
 		return errDiverged
 	}
 	return errLostState
 }
 
-// saveFence makes the fence durable before it reports it, because its evidence can be gone after a restart.
-func (r *Replica) saveFence(cause error) error {
+// saveExclusion makes the fence durable before it reports it, because its evidence can be gone after a restart.
+func (r *Replica) saveExclusion(cause error) error {
 	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
-		metadata.Fence = &clusterpb.ReplicaFence{Reason: cause.Error(), Diverged: errors.Is(cause, errDiverged)}
+		metadata.Fence = &clusterpb.ReplicaExclusion{Reason: cause.Error(), Diverged: errors.Is(cause, errDiverged)}
 	})
 	// A damaged log is read-only, and is its own evidence.
 	if r.logDamage == nil {
@@ -37,13 +37,13 @@ func (r *Replica) saveFence(cause error) error {
 			return fmt.Errorf("store the fence %q: %w", cause.Error(), err)
 		}
 	}
-	r.control.fenceReason.Store(new(cause.Error()))
+	r.control.admissionWaitReason.Store(new(cause.Error()))
 	return nil
 }
 
-// runFenced follows the end of the Raft loop, and returns the result of Run. If cause shows that the log cannot be
+// runExcluded follows the end of the Raft loop, and returns the result of Run. If cause shows that the log cannot be
 // trusted, the replica neither votes nor answers until it has rejoined, or an operator has accepted a restore.
-func (r *Replica) runFenced(ctx context.Context, cause error) error {
+func (r *Replica) runExcluded(ctx context.Context, cause error) error {
 	var otherID otherReplicaIDError
 	switch {
 	case errors.As(cause, &otherID):
@@ -59,21 +59,21 @@ func (r *Replica) runFenced(ctx context.Context, cause error) error {
 		if catalog.FindMember(r.peers.getMembers(), r.config.NodeID) != nil {
 			r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", cause)
 		}
-		if err := r.saveFence(cause); err != nil {
+		if err := r.saveExclusion(cause); err != nil {
 			return err
 		}
 		cause = r.rejoin(ctx)
 	case errors.Is(cause, errDiverged):
 		r.logger.Error("this replica may not vote or answer; see docs/lost-quorum.md", "cause", cause)
-		if err := r.saveFence(cause); err != nil {
+		if err := r.saveExclusion(cause); err != nil {
 			return err
 		}
 		cause = notify.RunPeriodically(ctx, exchangeInterval, func() error {
 			return cmp.Or(r.repairLog(ctx), r.checkRestoreCount())
 		})
 	}
-	if errors.Is(cause, errRestoreAccepted) {
-		return r.adoptRestore()
+	if errors.Is(cause, errForcedRecoveryAccepted) {
+		return r.adoptForcedRecovery()
 	}
 	return cause
 }
