@@ -140,6 +140,8 @@ type ReplicaStatus struct {
 	LaggingStoreIds []uint64 `protobuf:"varint,9,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
 	// Those of lagging_store_ids whose last command has been truncated from the sender's log, or that durable_index covers.
 	TruncatedStoreIds []uint64 `protobuf:"varint,40,rep,packed,name=truncated_store_ids,json=truncatedStoreIds,proto3" json:"truncated_store_ids,omitempty"`
+	// Those of lagging_store_ids that are under repair, and so apply no command.
+	RepairingStoreIds []uint64 `protobuf:"varint,110,rep,packed,name=repairing_store_ids,json=repairingStoreIds,proto3" json:"repairing_store_ids,omitempty"`
 	// By replica ID.
 	AcknowledgedStates map[uint64]*AcknowledgedState `protobuf:"bytes,10,rep,name=acknowledged_states,json=acknowledgedStates,proto3" json:"acknowledged_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Disk use and transfer counters.
@@ -267,6 +269,13 @@ func (x *ReplicaStatus) GetLaggingStoreIds() []uint64 {
 func (x *ReplicaStatus) GetTruncatedStoreIds() []uint64 {
 	if x != nil {
 		return x.TruncatedStoreIds
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetRepairingStoreIds() []uint64 {
+	if x != nil {
+		return x.RepairingStoreIds
 	}
 	return nil
 }
@@ -1572,7 +1581,9 @@ type StoreReport struct {
 	// The records of the copy's digest that its latest rescan could not read because of damage. Absent if there were none.
 	UnreadableRecords *Summary `protobuf:"bytes,41,opt,name=unreadable_records,json=unreadableRecords,proto3" json:"unreadable_records,omitempty"`
 	// Whether has_damaged_table, and the attempts to restore the damage from other copies are not failing.
-	IsRestoring   bool `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	IsRestoring bool `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	// Set instead of state if the copy needs a repair, and is still exact at its applied index. It exports at that index.
+	OutdatedState *StoreState `protobuf:"bytes,110,opt,name=outdated_state,json=outdatedState,proto3" json:"outdated_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1780,6 +1791,13 @@ func (x *StoreReport) GetIsRestoring() bool {
 		return x.IsRestoring
 	}
 	return false
+}
+
+func (x *StoreReport) GetOutdatedState() *StoreState {
+	if x != nil {
+		return x.OutdatedState
+	}
+	return nil
 }
 
 // ChangeBacklog measures the writes to a store after a log index.
@@ -2751,7 +2769,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xc5\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xf5\n" +
 	"\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
@@ -2764,7 +2782,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12#\n" +
 	"\rdurable_index\x18\b \x01(\x04R\fdurableIndex\x12*\n" +
 	"\x11lagging_store_ids\x18\t \x03(\x04R\x0flaggingStoreIds\x12.\n" +
-	"\x13truncated_store_ids\x18( \x03(\x04R\x11truncatedStoreIds\x12l\n" +
+	"\x13truncated_store_ids\x18( \x03(\x04R\x11truncatedStoreIds\x12.\n" +
+	"\x13repairing_store_ids\x18n \x03(\x04R\x11repairingStoreIds\x12l\n" +
 	"\x13acknowledged_states\x18\n" +
 	" \x03(\v2;.bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntryR\x12acknowledgedStates\x12,\n" +
 	"\x04node\x18\v \x01(\v2\x18.bulkmover.v1.NodeStatusR\x04node\x12:\n" +
@@ -2885,7 +2904,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpeak_lag\x18\x06 \x01(\x01R\apeakLag\x12\x1f\n" +
 	"\vlag_seconds\x18\a \x01(\x01R\n" +
 	"lagSeconds\x12!\n" +
-	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\x9f\t\n" +
+	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xe8\t\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2915,7 +2934,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"is_lagging\x18  \x01(\bR\tisLagging\x12#\n" +
 	"\rrestore_count\x18( \x01(\x04R\frestoreCount\x12L\n" +
 	"\x12unreadable_records\x18) \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x11unreadableRecords\x12!\n" +
-	"\fis_restoring\x18* \x01(\bR\visRestoringJ\x04\b\x1f\x10 \"\x81\x01\n" +
+	"\fis_restoring\x18* \x01(\bR\visRestoring\x12G\n" +
+	"\x0eoutdated_state\x18n \x01(\v2 .bulkmover.cluster.v1.StoreStateR\routdatedStateJ\x04\b\x1f\x10 \"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
@@ -3088,30 +3108,31 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	20, // 28: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
 	18, // 29: bulkmover.cluster.v1.StoreReport.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
 	43, // 30: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
-	47, // 31: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 32: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 33: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	34, // 34: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 35: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	48, // 36: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 37: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 38: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	50, // 39: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	50, // 40: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	26, // 41: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 42: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	26, // 43: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	24, // 44: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	48, // 45: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 46: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	51, // 47: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	51, // 48: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	52, // 49: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	46, // 31: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
+	47, // 32: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	47, // 33: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	47, // 34: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	34, // 35: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 36: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	48, // 37: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	46, // 38: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	49, // 39: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	50, // 40: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	50, // 41: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	26, // 42: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 43: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	26, // 44: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	24, // 45: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	48, // 46: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	46, // 47: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	51, // 48: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	51, // 49: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	52, // 50: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
