@@ -52,6 +52,10 @@ func (s peerService) checkRunning() error {
 }
 
 func (s peerService) Propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
+	// The caller's group has the version, so this group is about to get it, and the refusal is retryable.
+	if err := s.checkCommandVersion(command); err != nil {
+		return nil, messagepb.NewUnavailable("%v", err)
+	}
 	result, err := s.config.Group.Propose(ctx, command)
 	return &clusterpb.ProposeResponse{
 		Index: result.Index, StoreId: result.StoreID, StoreLastIndex: result.StoreLastIndex,

@@ -169,6 +169,7 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 const (
 	Admin_GetStatus_FullMethodName         = "/bulkmover.v1.Admin/GetStatus"
 	Admin_GetSequenceNumber_FullMethodName = "/bulkmover.v1.Admin/GetSequenceNumber"
+	Admin_FinalizeUpgrade_FullMethodName   = "/bulkmover.v1.Admin/FinalizeUpgrade"
 	Admin_CreatePartition_FullMethodName   = "/bulkmover.v1.Admin/CreatePartition"
 	Admin_GetPartition_FullMethodName      = "/bulkmover.v1.Admin/GetPartition"
 	Admin_ListPartitions_FullMethodName    = "/bulkmover.v1.Admin/ListPartitions"
@@ -197,6 +198,8 @@ type AdminClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 	// GetSequenceNumber returns a value for the sequence_number of one request and its repetitions.
 	GetSequenceNumber(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GetSequenceNumberResponse, error)
+	// FinalizeUpgrade activates a cluster version, after which no node can run an earlier release. It is idempotent.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 	CreatePartition(ctx context.Context, in *CreatePartitionRequest, opts ...grpc.CallOption) (*Partition, error)
 	GetPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Partition, error)
 	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error)
@@ -243,6 +246,16 @@ func (c *adminClient) GetSequenceNumber(ctx context.Context, in *Empty, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetSequenceNumberResponse)
 	err := c.cc.Invoke(ctx, Admin_GetSequenceNumber_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeUpgradeResponse)
+	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -428,6 +441,8 @@ type AdminServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
 	// GetSequenceNumber returns a value for the sequence_number of one request and its repetitions.
 	GetSequenceNumber(context.Context, *Empty) (*GetSequenceNumberResponse, error)
+	// FinalizeUpgrade activates a cluster version, after which no node can run an earlier release. It is idempotent.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	CreatePartition(context.Context, *CreatePartitionRequest) (*Partition, error)
 	GetPartition(context.Context, *PartitionRequest) (*Partition, error)
 	ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error)
@@ -465,6 +480,9 @@ func (UnimplementedAdminServer) GetStatus(context.Context, *GetStatusRequest) (*
 }
 func (UnimplementedAdminServer) GetSequenceNumber(context.Context, *Empty) (*GetSequenceNumberResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSequenceNumber not implemented")
+}
+func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedAdminServer) CreatePartition(context.Context, *CreatePartitionRequest) (*Partition, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreatePartition not implemented")
@@ -570,6 +588,24 @@ func _Admin_GetSequenceNumber_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).GetSequenceNumber(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -894,6 +930,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSequenceNumber",
 			Handler:    _Admin_GetSequenceNumber_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Admin_FinalizeUpgrade_Handler,
 		},
 		{
 			MethodName: "CreatePartition",

@@ -178,7 +178,7 @@ func (x ChangeMember_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMember_Action.Descriptor instead.
 func (ChangeMember_Action) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26, 0}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Catalog is the replicated state that every replica of a group holds in full. It is the whole
@@ -204,9 +204,11 @@ type Catalog struct {
 	// their reads, writes and move commands.
 	SuspendedPartitions []string `protobuf:"bytes,22,rep,name=suspended_partitions,json=suspendedPartitions,proto3" json:"suspended_partitions,omitempty"`
 	// The union of the update_registry commands; absent before the first.
-	Registry      *messagepb.GroupRegistry `protobuf:"bytes,23,opt,name=registry,proto3" json:"registry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Registry *messagepb.GroupRegistry `protobuf:"bytes,23,opt,name=registry,proto3" json:"registry,omitempty"`
+	// The version that governs the group's commands and formats. Absent means 4.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -316,6 +318,13 @@ func (x *Catalog) GetRegistry() *messagepb.GroupRegistry {
 	return nil
 }
 
+func (x *Catalog) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeId  uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -325,8 +334,10 @@ type Member struct {
 	Voter     bool   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
 	// The member to remove once this one is a voter; 0 if none.
 	ReplacesNodeId uint64 `protobuf:"varint,5,opt,name=replaces_node_id,json=replacesNodeId,proto3" json:"replaces_node_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for a member that formed the group: the Catalog.cluster_version of the first snapshot.
+	InitialClusterVersion uint32 `protobuf:"varint,60,opt,name=initial_cluster_version,json=initialClusterVersion,proto3" json:"initial_cluster_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -390,6 +401,13 @@ func (x *Member) GetVoter() bool {
 func (x *Member) GetReplacesNodeId() uint64 {
 	if x != nil {
 		return x.ReplacesNodeId
+	}
+	return 0
+}
+
+func (x *Member) GetInitialClusterVersion() uint32 {
+	if x != nil {
+		return x.InitialClusterVersion
 	}
 	return 0
 }
@@ -1065,6 +1083,7 @@ type Command struct {
 	//	*Command_ForgetNames
 	//	*Command_QuarantinePartition
 	//	*Command_UpdateRegistry
+	//	*Command_SetClusterVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1323,6 +1342,15 @@ func (x *Command) GetUpdateRegistry() *messagepb.GroupRegistry {
 	return nil
 }
 
+func (x *Command) GetSetClusterVersion() *SetClusterVersion {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetClusterVersion); ok {
+			return x.SetClusterVersion
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1427,6 +1455,10 @@ type Command_UpdateRegistry struct {
 	UpdateRegistry *messagepb.GroupRegistry `protobuf:"bytes,43,opt,name=update_registry,json=updateRegistry,proto3,oneof"`
 }
 
+type Command_SetClusterVersion struct {
+	SetClusterVersion *SetClusterVersion `protobuf:"bytes,60,opt,name=set_cluster_version,json=setClusterVersion,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_CreatePartition) isCommand_Kind() {}
@@ -1475,6 +1507,53 @@ func (*Command_QuarantinePartition) isCommand_Kind() {}
 
 func (*Command_UpdateRegistry) isCommand_Kind() {}
 
+func (*Command_SetClusterVersion) isCommand_Kind() {}
+
+// SetClusterVersion raises Catalog.cluster_version. It is idempotent, and never lowers the version.
+type SetClusterVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetClusterVersion) Reset() {
+	*x = SetClusterVersion{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetClusterVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetClusterVersion) ProtoMessage() {}
+
+func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetClusterVersion.ProtoReflect.Descriptor instead.
+func (*SetClusterVersion) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetClusterVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // CreatePartition is idempotent. id becomes the store's identity; the epoch starts at 1.
 type CreatePartition struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1493,7 +1572,7 @@ type CreatePartition struct {
 
 func (x *CreatePartition) Reset() {
 	*x = CreatePartition{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[9]
+	mi := &file_clusterpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1584,7 @@ func (x *CreatePartition) String() string {
 func (*CreatePartition) ProtoMessage() {}
 
 func (x *CreatePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[9]
+	mi := &file_clusterpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1597,7 @@ func (x *CreatePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartition.ProtoReflect.Descriptor instead.
 func (*CreatePartition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreatePartition) GetPartition() string {
@@ -1567,7 +1646,7 @@ type DropPartition struct {
 
 func (x *DropPartition) Reset() {
 	*x = DropPartition{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[10]
+	mi := &file_clusterpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1658,7 @@ func (x *DropPartition) String() string {
 func (*DropPartition) ProtoMessage() {}
 
 func (x *DropPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[10]
+	mi := &file_clusterpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1671,7 @@ func (x *DropPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPartition.ProtoReflect.Descriptor instead.
 func (*DropPartition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DropPartition) GetPartition() string {
@@ -1621,7 +1700,7 @@ type VerifyPartition struct {
 
 func (x *VerifyPartition) Reset() {
 	*x = VerifyPartition{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[11]
+	mi := &file_clusterpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1712,7 @@ func (x *VerifyPartition) String() string {
 func (*VerifyPartition) ProtoMessage() {}
 
 func (x *VerifyPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[11]
+	mi := &file_clusterpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1725,7 @@ func (x *VerifyPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyPartition.ProtoReflect.Descriptor instead.
 func (*VerifyPartition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerifyPartition) GetPartition() string {
@@ -1673,7 +1752,7 @@ type AdvanceFence struct {
 
 func (x *AdvanceFence) Reset() {
 	*x = AdvanceFence{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[12]
+	mi := &file_clusterpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1764,7 @@ func (x *AdvanceFence) String() string {
 func (*AdvanceFence) ProtoMessage() {}
 
 func (x *AdvanceFence) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[12]
+	mi := &file_clusterpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1777,7 @@ func (x *AdvanceFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFence.ProtoReflect.Descriptor instead.
 func (*AdvanceFence) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdvanceFence) GetPartition() string {
@@ -1718,7 +1797,7 @@ type SampleDigests struct {
 
 func (x *SampleDigests) Reset() {
 	*x = SampleDigests{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[13]
+	mi := &file_clusterpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1809,7 @@ func (x *SampleDigests) String() string {
 func (*SampleDigests) ProtoMessage() {}
 
 func (x *SampleDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[13]
+	mi := &file_clusterpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1822,7 @@ func (x *SampleDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleDigests.ProtoReflect.Descriptor instead.
 func (*SampleDigests) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 type Freeze struct {
@@ -1756,7 +1835,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	mi := &file_clusterpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1847,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	mi := &file_clusterpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1860,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Freeze) GetMoveId() uint64 {
@@ -1808,7 +1887,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[15]
+	mi := &file_clusterpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1899,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[15]
+	mi := &file_clusterpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1912,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unfreeze) GetMoveId() uint64 {
@@ -1869,7 +1948,7 @@ type CommitMove struct {
 
 func (x *CommitMove) Reset() {
 	*x = CommitMove{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[16]
+	mi := &file_clusterpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1960,7 @@ func (x *CommitMove) String() string {
 func (*CommitMove) ProtoMessage() {}
 
 func (x *CommitMove) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[16]
+	mi := &file_clusterpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1973,7 @@ func (x *CommitMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMove.ProtoReflect.Descriptor instead.
 func (*CommitMove) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitMove) GetMoveId() uint64 {
@@ -1962,7 +2041,7 @@ type AbortMove struct {
 
 func (x *AbortMove) Reset() {
 	*x = AbortMove{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[17]
+	mi := &file_clusterpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2053,7 @@ func (x *AbortMove) String() string {
 func (*AbortMove) ProtoMessage() {}
 
 func (x *AbortMove) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[17]
+	mi := &file_clusterpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2066,7 @@ func (x *AbortMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMove.ProtoReflect.Descriptor instead.
 func (*AbortMove) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AbortMove) GetSpec() *MoveSpec {
@@ -2032,7 +2111,7 @@ type MarkDelivered struct {
 
 func (x *MarkDelivered) Reset() {
 	*x = MarkDelivered{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[18]
+	mi := &file_clusterpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2123,7 @@ func (x *MarkDelivered) String() string {
 func (*MarkDelivered) ProtoMessage() {}
 
 func (x *MarkDelivered) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[18]
+	mi := &file_clusterpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2136,7 @@ func (x *MarkDelivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDelivered.ProtoReflect.Descriptor instead.
 func (*MarkDelivered) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarkDelivered) GetMoveId() uint64 {
@@ -2099,7 +2178,7 @@ type ReleaseSource struct {
 
 func (x *ReleaseSource) Reset() {
 	*x = ReleaseSource{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[19]
+	mi := &file_clusterpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2190,7 @@ func (x *ReleaseSource) String() string {
 func (*ReleaseSource) ProtoMessage() {}
 
 func (x *ReleaseSource) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[19]
+	mi := &file_clusterpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2203,7 @@ func (x *ReleaseSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSource.ProtoReflect.Descriptor instead.
 func (*ReleaseSource) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseSource) GetMoveId() uint64 {
@@ -2170,7 +2249,7 @@ type BeginIncoming struct {
 
 func (x *BeginIncoming) Reset() {
 	*x = BeginIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[20]
+	mi := &file_clusterpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2261,7 @@ func (x *BeginIncoming) String() string {
 func (*BeginIncoming) ProtoMessage() {}
 
 func (x *BeginIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[20]
+	mi := &file_clusterpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2274,7 @@ func (x *BeginIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginIncoming.ProtoReflect.Descriptor instead.
 func (*BeginIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BeginIncoming) GetMoveId() uint64 {
@@ -2299,7 +2378,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[21]
+	mi := &file_clusterpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2390,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[21]
+	mi := &file_clusterpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2403,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ingest) GetMoveId() uint64 {
@@ -2388,7 +2467,7 @@ type Activate struct {
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[22]
+	mi := &file_clusterpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2479,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[22]
+	mi := &file_clusterpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2492,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Activate) GetMoveId() uint64 {
@@ -2472,7 +2551,7 @@ type DiscardIncoming struct {
 
 func (x *DiscardIncoming) Reset() {
 	*x = DiscardIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[23]
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2563,7 @@ func (x *DiscardIncoming) String() string {
 func (*DiscardIncoming) ProtoMessage() {}
 
 func (x *DiscardIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[23]
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2576,7 @@ func (x *DiscardIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardIncoming.ProtoReflect.Descriptor instead.
 func (*DiscardIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DiscardIncoming) GetMoveId() uint64 {
@@ -2535,7 +2614,7 @@ type RevokeIncoming struct {
 
 func (x *RevokeIncoming) Reset() {
 	*x = RevokeIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	mi := &file_clusterpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2626,7 @@ func (x *RevokeIncoming) String() string {
 func (*RevokeIncoming) ProtoMessage() {}
 
 func (x *RevokeIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	mi := &file_clusterpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2639,7 @@ func (x *RevokeIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeIncoming.ProtoReflect.Descriptor instead.
 func (*RevokeIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeIncoming) GetMoveId() uint64 {
@@ -2597,7 +2676,7 @@ type ExpectMember struct {
 
 func (x *ExpectMember) Reset() {
 	*x = ExpectMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[25]
+	mi := &file_clusterpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2688,7 @@ func (x *ExpectMember) String() string {
 func (*ExpectMember) ProtoMessage() {}
 
 func (x *ExpectMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[25]
+	mi := &file_clusterpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2701,7 @@ func (x *ExpectMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectMember.ProtoReflect.Descriptor instead.
 func (*ExpectMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpectMember) GetNode() *messagepb.NodeAddress {
@@ -2659,7 +2738,7 @@ type ChangeMember struct {
 
 func (x *ChangeMember) Reset() {
 	*x = ChangeMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[26]
+	mi := &file_clusterpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2750,7 @@ func (x *ChangeMember) String() string {
 func (*ChangeMember) ProtoMessage() {}
 
 func (x *ChangeMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[26]
+	mi := &file_clusterpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2763,7 @@ func (x *ChangeMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMember.ProtoReflect.Descriptor instead.
 func (*ChangeMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeMember) GetAction() ChangeMember_Action {
@@ -2748,7 +2827,7 @@ type ApplyDirectoryOwnership struct {
 
 func (x *ApplyDirectoryOwnership) Reset() {
 	*x = ApplyDirectoryOwnership{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[27]
+	mi := &file_clusterpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2839,7 @@ func (x *ApplyDirectoryOwnership) String() string {
 func (*ApplyDirectoryOwnership) ProtoMessage() {}
 
 func (x *ApplyDirectoryOwnership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[27]
+	mi := &file_clusterpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2852,7 @@ func (x *ApplyDirectoryOwnership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyDirectoryOwnership.ProtoReflect.Descriptor instead.
 func (*ApplyDirectoryOwnership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApplyDirectoryOwnership) GetRestoreCount() uint64 {
@@ -2870,7 +2949,7 @@ type QuarantinePartition struct {
 
 func (x *QuarantinePartition) Reset() {
 	*x = QuarantinePartition{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	mi := &file_clusterpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2961,7 @@ func (x *QuarantinePartition) String() string {
 func (*QuarantinePartition) ProtoMessage() {}
 
 func (x *QuarantinePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	mi := &file_clusterpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2974,7 @@ func (x *QuarantinePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinePartition.ProtoReflect.Descriptor instead.
 func (*QuarantinePartition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *QuarantinePartition) GetPartition() string {
@@ -2947,7 +3026,7 @@ type ForgetNames struct {
 
 func (x *ForgetNames) Reset() {
 	*x = ForgetNames{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[29]
+	mi := &file_clusterpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3038,7 @@ func (x *ForgetNames) String() string {
 func (*ForgetNames) ProtoMessage() {}
 
 func (x *ForgetNames) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[29]
+	mi := &file_clusterpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3051,7 @@ func (x *ForgetNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetNames.ProtoReflect.Descriptor instead.
 func (*ForgetNames) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ForgetNames) GetEndedThroughId() uint64 {
@@ -3000,7 +3079,7 @@ var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\x99\a\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xc2\a\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -3016,7 +3095,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	" \x03(\v2!.bulkmover.cluster.v1.LogPositionR\n" +
 	"termStarts\x121\n" +
 	"\x14suspended_partitions\x18\x16 \x03(\tR\x13suspendedPartitions\x127\n" +
-	"\bregistry\x18\x17 \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x1ad\n" +
+	"\bregistry\x18\x17 \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x1ad\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12;\n" +
 	"\x05value\x18\x02 \x01(\v2%.bulkmover.cluster.v1.PartitionRecordR\x05value:\x028\x01\x1a\\\n" +
@@ -3026,14 +3106,15 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"MovesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x128\n" +
-	"\x05value\x18\x02 \x01(\v2\".bulkmover.cluster.v1.OutgoingMoveR\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\".bulkmover.cluster.v1.OutgoingMoveR\x05value:\x028\x01\"\xd2\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05voter\x18\x04 \x01(\bR\x05voter\x12(\n" +
-	"\x10replaces_node_id\x18\x05 \x01(\x04R\x0ereplacesNodeId\"O\n" +
+	"\x10replaces_node_id\x18\x05 \x01(\x04R\x0ereplacesNodeId\x126\n" +
+	"\x17initial_cluster_version\x18< \x01(\rR\x15initialClusterVersion\"O\n" +
 	"\fGroupAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xeb\x03\n" +
@@ -3105,7 +3186,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\x87\x0e\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xe2\x0e\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3133,8 +3214,11 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x19apply_directory_ownership\x18( \x01(\v2-.bulkmover.cluster.v1.ApplyDirectoryOwnershipH\x00R\x17applyDirectoryOwnership\x12F\n" +
 	"\fforget_names\x18) \x01(\v2!.bulkmover.cluster.v1.ForgetNamesH\x00R\vforgetNames\x12^\n" +
 	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartition\x12F\n" +
-	"\x0fupdate_registry\x18+ \x01(\v2\x1b.bulkmover.v1.GroupRegistryH\x00R\x0eupdateRegistryB\x06\n" +
-	"\x04kind\"\xbd\x01\n" +
+	"\x0fupdate_registry\x18+ \x01(\v2\x1b.bulkmover.v1.GroupRegistryH\x00R\x0eupdateRegistry\x12Y\n" +
+	"\x13set_cluster_version\x18< \x01(\v2'.bulkmover.cluster.v1.SetClusterVersionH\x00R\x11setClusterVersionB\x06\n" +
+	"\x04kind\"-\n" +
+	"\x11SetClusterVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xbd\x01\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12&\n" +
@@ -3280,7 +3364,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -3294,102 +3378,104 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*MoveSpec)(nil),                // 9: bulkmover.cluster.v1.MoveSpec
 	(*OutgoingMove)(nil),            // 10: bulkmover.cluster.v1.OutgoingMove
 	(*Command)(nil),                 // 11: bulkmover.cluster.v1.Command
-	(*CreatePartition)(nil),         // 12: bulkmover.cluster.v1.CreatePartition
-	(*DropPartition)(nil),           // 13: bulkmover.cluster.v1.DropPartition
-	(*VerifyPartition)(nil),         // 14: bulkmover.cluster.v1.VerifyPartition
-	(*AdvanceFence)(nil),            // 15: bulkmover.cluster.v1.AdvanceFence
-	(*SampleDigests)(nil),           // 16: bulkmover.cluster.v1.SampleDigests
-	(*Freeze)(nil),                  // 17: bulkmover.cluster.v1.Freeze
-	(*Unfreeze)(nil),                // 18: bulkmover.cluster.v1.Unfreeze
-	(*CommitMove)(nil),              // 19: bulkmover.cluster.v1.CommitMove
-	(*AbortMove)(nil),               // 20: bulkmover.cluster.v1.AbortMove
-	(*MarkDelivered)(nil),           // 21: bulkmover.cluster.v1.MarkDelivered
-	(*ReleaseSource)(nil),           // 22: bulkmover.cluster.v1.ReleaseSource
-	(*BeginIncoming)(nil),           // 23: bulkmover.cluster.v1.BeginIncoming
-	(*Ingest)(nil),                  // 24: bulkmover.cluster.v1.Ingest
-	(*Activate)(nil),                // 25: bulkmover.cluster.v1.Activate
-	(*DiscardIncoming)(nil),         // 26: bulkmover.cluster.v1.DiscardIncoming
-	(*RevokeIncoming)(nil),          // 27: bulkmover.cluster.v1.RevokeIncoming
-	(*ExpectMember)(nil),            // 28: bulkmover.cluster.v1.ExpectMember
-	(*ChangeMember)(nil),            // 29: bulkmover.cluster.v1.ChangeMember
-	(*ApplyDirectoryOwnership)(nil), // 30: bulkmover.cluster.v1.ApplyDirectoryOwnership
-	(*QuarantinePartition)(nil),     // 31: bulkmover.cluster.v1.QuarantinePartition
-	(*ForgetNames)(nil),             // 32: bulkmover.cluster.v1.ForgetNames
-	nil,                             // 33: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                             // 34: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                             // 35: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                             // 36: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	nil,                             // 37: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	(*LogPosition)(nil),             // 38: bulkmover.cluster.v1.LogPosition
-	(*messagepb.GroupRegistry)(nil), // 39: bulkmover.v1.GroupRegistry
-	(*messagepb.NodeAddress)(nil),   // 40: bulkmover.v1.NodeAddress
-	(*Summary)(nil),                 // 41: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil),   // 42: bulkmover.v1.MoveOptions
-	(*Write)(nil),                   // 43: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                // 44: bulkmover.cluster.v1.Transfer
+	(*SetClusterVersion)(nil),       // 12: bulkmover.cluster.v1.SetClusterVersion
+	(*CreatePartition)(nil),         // 13: bulkmover.cluster.v1.CreatePartition
+	(*DropPartition)(nil),           // 14: bulkmover.cluster.v1.DropPartition
+	(*VerifyPartition)(nil),         // 15: bulkmover.cluster.v1.VerifyPartition
+	(*AdvanceFence)(nil),            // 16: bulkmover.cluster.v1.AdvanceFence
+	(*SampleDigests)(nil),           // 17: bulkmover.cluster.v1.SampleDigests
+	(*Freeze)(nil),                  // 18: bulkmover.cluster.v1.Freeze
+	(*Unfreeze)(nil),                // 19: bulkmover.cluster.v1.Unfreeze
+	(*CommitMove)(nil),              // 20: bulkmover.cluster.v1.CommitMove
+	(*AbortMove)(nil),               // 21: bulkmover.cluster.v1.AbortMove
+	(*MarkDelivered)(nil),           // 22: bulkmover.cluster.v1.MarkDelivered
+	(*ReleaseSource)(nil),           // 23: bulkmover.cluster.v1.ReleaseSource
+	(*BeginIncoming)(nil),           // 24: bulkmover.cluster.v1.BeginIncoming
+	(*Ingest)(nil),                  // 25: bulkmover.cluster.v1.Ingest
+	(*Activate)(nil),                // 26: bulkmover.cluster.v1.Activate
+	(*DiscardIncoming)(nil),         // 27: bulkmover.cluster.v1.DiscardIncoming
+	(*RevokeIncoming)(nil),          // 28: bulkmover.cluster.v1.RevokeIncoming
+	(*ExpectMember)(nil),            // 29: bulkmover.cluster.v1.ExpectMember
+	(*ChangeMember)(nil),            // 30: bulkmover.cluster.v1.ChangeMember
+	(*ApplyDirectoryOwnership)(nil), // 31: bulkmover.cluster.v1.ApplyDirectoryOwnership
+	(*QuarantinePartition)(nil),     // 32: bulkmover.cluster.v1.QuarantinePartition
+	(*ForgetNames)(nil),             // 33: bulkmover.cluster.v1.ForgetNames
+	nil,                             // 34: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                             // 35: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                             // 36: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                             // 37: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	nil,                             // 38: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	(*LogPosition)(nil),             // 39: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil), // 40: bulkmover.v1.GroupRegistry
+	(*messagepb.NodeAddress)(nil),   // 41: bulkmover.v1.NodeAddress
+	(*Summary)(nil),                 // 42: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil),   // 43: bulkmover.v1.MoveOptions
+	(*Write)(nil),                   // 44: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),                // 45: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	33, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	34, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	35, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	38, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
-	39, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
-	40, // 6: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	34, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	35, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	36, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	39, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
+	40, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
+	41, // 6: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 7: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 8: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 9: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 10: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	41, // 11: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	42, // 11: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
 	5,  // 12: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	42, // 13: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	43, // 13: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 14: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 15: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	41, // 16: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	41, // 17: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	43, // 18: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	12, // 19: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	13, // 20: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	14, // 21: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	16, // 22: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	15, // 23: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	42, // 16: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	42, // 17: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	44, // 18: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	13, // 19: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	14, // 20: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	15, // 21: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	17, // 22: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	16, // 23: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
 	9,  // 24: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	17, // 25: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	18, // 26: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	19, // 27: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	20, // 28: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	21, // 29: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	22, // 30: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	23, // 31: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	24, // 32: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	25, // 33: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	26, // 34: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	27, // 35: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	28, // 36: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	29, // 37: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	30, // 38: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
-	32, // 39: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	31, // 40: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	39, // 41: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
-	41, // 42: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	41, // 43: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 44: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 45: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	44, // 46: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	41, // 47: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	40, // 48: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 49: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	36, // 50: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	37, // 51: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	5,  // 52: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 53: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 54: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 55: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	18, // 25: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	19, // 26: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	20, // 27: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	21, // 28: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	22, // 29: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	23, // 30: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	24, // 31: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	25, // 32: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	26, // 33: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	27, // 34: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	28, // 35: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	29, // 36: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	30, // 37: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	31, // 38: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
+	33, // 39: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	32, // 40: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	40, // 41: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	12, // 42: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
+	42, // 43: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	42, // 44: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 45: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 46: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	45, // 47: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	42, // 48: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	41, // 49: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 50: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	37, // 51: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	38, // 52: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	5,  // 53: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 54: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 55: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 56: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3423,6 +3509,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_ForgetNames)(nil),
 		(*Command_QuarantinePartition)(nil),
 		(*Command_UpdateRegistry)(nil),
+		(*Command_SetClusterVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3430,7 +3517,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -268,9 +268,15 @@ type ClusterStatus struct {
 	// The moves that have not ended.
 	Moves []*Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The last 30 minutes of history_group, oldest first. It restarts with each control leader.
-	LoadHistory   []*LoadSample `protobuf:"bytes,4,rep,name=load_history,json=loadHistory,proto3" json:"load_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoadHistory []*LoadSample `protobuf:"bytes,4,rep,name=load_history,json=loadHistory,proto3" json:"load_history,omitempty"`
+	// The lowest cluster_version of a group. Its formats and features are active in the whole cluster.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The highest cluster version that a member supports.
+	MaxClusterVersion uint32 `protobuf:"varint,61,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// While cluster_version is below max_cluster_version: the members that prevent FinalizeUpgrade.
+	UpgradeBlockers []*UpgradeBlocker `protobuf:"bytes,62,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -331,6 +337,178 @@ func (x *ClusterStatus) GetLoadHistory() []*LoadSample {
 	return nil
 }
 
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUpgradeBlockers() []*UpgradeBlocker {
+	if x != nil {
+		return x.UpgradeBlockers
+	}
+	return nil
+}
+
+// UpgradeBlocker is a member that runs an earlier release, or whose release is unknown.
+type UpgradeBlocker struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	NodeId uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in NodeStatus; 0 if the node does not answer.
+	MaxClusterVersion uint32 `protobuf:"varint,3,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *UpgradeBlocker) Reset() {
+	*x = UpgradeBlocker{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeBlocker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeBlocker) ProtoMessage() {}
+
+func (x *UpgradeBlocker) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeBlocker.ProtoReflect.Descriptor instead.
+func (*UpgradeBlocker) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UpgradeBlocker) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *UpgradeBlocker) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *UpgradeBlocker) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+type FinalizeUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version to activate; 0 selects the highest that the control leader supports.
+	ClusterVersion uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FinalizeUpgradeRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+type FinalizeUpgradeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // LoadSample is one group's foreground latency and the rate of its moves at one time.
 type LoadSample struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +525,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +537,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +550,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoadSample) GetUnixMs() int64 {
@@ -435,14 +613,16 @@ type GroupStatus struct {
 	// What the group's catalog holds; absent if no leader answered.
 	Inventory *GroupInventory `protobuf:"bytes,20,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// A sentence for each disagreement between the group and the control group's records.
-	Conflicts     []string `protobuf:"bytes,21,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conflicts []string `protobuf:"bytes,21,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// The version that governs the group's commands and formats. Absent means 4.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +634,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +647,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -568,6 +748,13 @@ func (x *GroupStatus) GetConflicts() []string {
 	return nil
 }
 
+func (x *GroupStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type GroupInventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest ID of a creation, drop or move, and the highest sequence_number, that the group has applied.
@@ -597,7 +784,7 @@ type GroupInventory struct {
 
 func (x *GroupInventory) Reset() {
 	*x = GroupInventory{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +796,7 @@ func (x *GroupInventory) String() string {
 func (*GroupInventory) ProtoMessage() {}
 
 func (x *GroupInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +809,7 @@ func (x *GroupInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInventory.ProtoReflect.Descriptor instead.
 func (*GroupInventory) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupInventory) GetHighestOperationId() uint64 {
@@ -718,7 +905,7 @@ type GroupRegistry struct {
 
 func (x *GroupRegistry) Reset() {
 	*x = GroupRegistry{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +917,7 @@ func (x *GroupRegistry) String() string {
 func (*GroupRegistry) ProtoMessage() {}
 
 func (x *GroupRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +930,7 @@ func (x *GroupRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRegistry.ProtoReflect.Descriptor instead.
 func (*GroupRegistry) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupRegistry) GetControlIncarnation() uint64 {
@@ -811,6 +998,8 @@ type NodeStatus struct {
 	// Why the node may not vote or answer, such as an old disk; empty if nothing fences it.
 	FenceReason string       `protobuf:"bytes,24,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
 	Scrub       *ScrubStatus `protobuf:"bytes,25,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	// The highest cluster version that the node's binary supports. For a live node, absent means 4.
+	MaxClusterVersion uint32 `protobuf:"varint,60,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// How much the node's machine would delay a request, by its own measurement over the last seconds.
 	DelayMs float64 `protobuf:"fixed64,30,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// Empty unless the node would serve clearly worse than another voter of its group. Otherwise the part of delay_ms
@@ -827,7 +1016,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1028,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1041,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -1037,6 +1226,13 @@ func (x *NodeStatus) GetScrub() *ScrubStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetDelayMs() float64 {
 	if x != nil {
 		return x.DelayMs
@@ -1084,7 +1280,7 @@ type ScrubStatus struct {
 
 func (x *ScrubStatus) Reset() {
 	*x = ScrubStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1292,7 @@ func (x *ScrubStatus) String() string {
 func (*ScrubStatus) ProtoMessage() {}
 
 func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1305,7 @@ func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
 func (*ScrubStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScrubStatus) GetReadBackPendingBytes() uint64 {
@@ -1163,7 +1359,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1371,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1384,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Load) GetReadsPerSecond() float64 {
@@ -1264,7 +1460,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1472,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1485,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Partition) GetName() string {
@@ -1381,7 +1577,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1589,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1602,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreatePartitionRequest) GetName() string {
@@ -1441,7 +1637,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1649,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1662,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionRequest) GetName() string {
@@ -1496,7 +1692,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1704,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1717,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListPartitionsRequest) GetAllowUnavailable() bool {
@@ -1555,7 +1751,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1763,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1776,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*Partition {
@@ -1605,7 +1801,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1813,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1826,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Verification) GetName() string {
@@ -1684,7 +1880,7 @@ type MoveOptions struct {
 
 func (x *MoveOptions) Reset() {
 	*x = MoveOptions{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1892,7 @@ func (x *MoveOptions) String() string {
 func (*MoveOptions) ProtoMessage() {}
 
 func (x *MoveOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1905,7 @@ func (x *MoveOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOptions.ProtoReflect.Descriptor instead.
 func (*MoveOptions) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveOptions) GetPaused() bool {
@@ -1779,7 +1975,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1987,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2000,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveProgress) GetState() MoveState {
@@ -1968,7 +2164,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2176,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2189,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Move) GetId() uint64 {
@@ -2168,7 +2364,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2376,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2389,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StartMoveRequest) GetPartition() string {
@@ -2275,7 +2471,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2483,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2496,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveRequest) GetId() uint64 {
@@ -2320,7 +2516,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2528,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2541,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListMovesRequest) GetMaxEndedCount() uint32 {
@@ -2365,7 +2561,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2573,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2586,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -2419,7 +2615,7 @@ type UpdateMoveRequest struct {
 
 func (x *UpdateMoveRequest) Reset() {
 	*x = UpdateMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2627,7 @@ func (x *UpdateMoveRequest) String() string {
 func (*UpdateMoveRequest) ProtoMessage() {}
 
 func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2640,7 @@ func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMoveRequest.ProtoReflect.Descriptor instead.
 func (*UpdateMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateMoveRequest) GetId() uint64 {
@@ -2506,7 +2702,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2714,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2727,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeAddress) GetId() uint64 {
@@ -2558,7 +2754,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2766,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2779,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddGroupRequest) GetId() uint64 {
@@ -2612,7 +2808,7 @@ type SetGroupDrainingRequest struct {
 
 func (x *SetGroupDrainingRequest) Reset() {
 	*x = SetGroupDrainingRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2820,7 @@ func (x *SetGroupDrainingRequest) String() string {
 func (*SetGroupDrainingRequest) ProtoMessage() {}
 
 func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2833,7 @@ func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetGroupDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetGroupDrainingRequest) GetGroup() uint64 {
@@ -2677,7 +2873,7 @@ type AcceptRestoreRequest struct {
 
 func (x *AcceptRestoreRequest) Reset() {
 	*x = AcceptRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2885,7 @@ func (x *AcceptRestoreRequest) String() string {
 func (*AcceptRestoreRequest) ProtoMessage() {}
 
 func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2898,7 @@ func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcceptRestoreRequest) GetGroup() uint64 {
@@ -2746,7 +2942,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2954,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2967,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -2812,7 +3008,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3020,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3033,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -2888,7 +3084,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3096,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3109,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -2952,7 +3148,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3160,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3173,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -3019,7 +3215,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3227,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3240,7 @@ func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInventory_OwnedPartition.ProtoReflect.Descriptor instead.
 func (*GroupInventory_OwnedPartition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7, 2}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *GroupInventory_OwnedPartition) GetOperationId() uint64 {
@@ -3070,7 +3266,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3278,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3291,7 @@ func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRegistry_NodeList.ProtoReflect.Descriptor instead.
 func (*GroupRegistry_NodeList) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8, 1}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *GroupRegistry_NodeList) GetNodes() []*NodeAddress {
@@ -3119,7 +3315,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3327,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3340,7 @@ func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification_Replica.ProtoReflect.Descriptor instead.
 func (*Verification_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Verification_Replica) GetNodeId() uint64 {
@@ -3189,7 +3385,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3397,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3410,7 @@ func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress_Replica.ProtoReflect.Descriptor instead.
 func (*MoveProgress_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *MoveProgress_Replica) GetNodeId() uint64 {
@@ -3256,13 +3452,24 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rhistory_group\x18\x01 \x01(\x04R\fhistoryGroup\"\xc8\x01\n" +
+	"\rhistory_group\x18\x01 \x01(\x04R\fhistoryGroup\"\xea\x02\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x121\n" +
 	"\x06groups\x18\x02 \x03(\v2\x19.bulkmover.v1.GroupStatusR\x06groups\x12(\n" +
 	"\x05moves\x18\x03 \x03(\v2\x12.bulkmover.v1.MoveR\x05moves\x12;\n" +
-	"\fload_history\x18\x04 \x03(\v2\x18.bulkmover.v1.LoadSampleR\vloadHistory\"\xb1\x01\n" +
+	"\fload_history\x18\x04 \x03(\v2\x18.bulkmover.v1.LoadSampleR\vloadHistory\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18= \x01(\rR\x11maxClusterVersion\x12G\n" +
+	"\x10upgrade_blockers\x18> \x03(\v2\x1c.bulkmover.v1.UpgradeBlockerR\x0fupgradeBlockers\"o\n" +
+	"\x0eUpgradeBlocker\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12.\n" +
+	"\x13max_cluster_version\x18\x03 \x01(\rR\x11maxClusterVersion\"A\n" +
+	"\x16FinalizeUpgradeRequest\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"B\n" +
+	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\xb1\x01\n" +
 	"\n" +
 	"LoadSample\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1e\n" +
@@ -3270,7 +3477,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x03 \x01(\x02R\n" +
 	"writeP99Ms\x12#\n" +
 	"\rincoming_rate\x18\x04 \x01(\x02R\fincomingRate\x12#\n" +
-	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xbb\x04\n" +
+	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xe4\x04\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12.\n" +
@@ -3286,7 +3493,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x0f \x01(\bR\bdraining\x12*\n" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
-	"\tconflicts\x18\x15 \x03(\tR\tconflicts\"\xf1\x06\n" +
+	"\tconflicts\x18\x15 \x03(\tR\tconflicts\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xf1\x06\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -3319,7 +3527,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12:\n" +
 	"\x05value\x18\x02 \x01(\v2$.bulkmover.v1.GroupRegistry.NodeListR\x05value:\x028\x01\x1a;\n" +
 	"\bNodeList\x12/\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xcf\b\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xff\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -3351,7 +3559,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"syncedTerm\x12!\n" +
 	"\fsynced_index\x18\x17 \x01(\x04R\vsyncedIndex\x12!\n" +
 	"\ffence_reason\x18\x18 \x01(\tR\vfenceReason\x12/\n" +
-	"\x05scrub\x18\x19 \x01(\v2\x19.bulkmover.v1.ScrubStatusR\x05scrub\x12\x19\n" +
+	"\x05scrub\x18\x19 \x01(\v2\x19.bulkmover.v1.ScrubStatusR\x05scrub\x12.\n" +
+	"\x13max_cluster_version\x18< \x01(\rR\x11maxClusterVersion\x12\x19\n" +
 	"\bdelay_ms\x18\x1e \x01(\x01R\adelayMs\x12\x1f\n" +
 	"\vslow_reason\x18\x1f \x01(\tR\n" +
 	"slowReason\x12\x14\n" +
@@ -3554,10 +3763,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12MOVE_STATE_ABORTED\x10\b2\x84\x01\n" +
 	"\tDirectory\x12:\n" +
 	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12;\n" +
-	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\x94\v\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xf4\v\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12Q\n" +
-	"\x11GetSequenceNumber\x12\x13.bulkmover.v1.Empty\x1a'.bulkmover.v1.GetSequenceNumberResponse\x12P\n" +
+	"\x11GetSequenceNumber\x12\x13.bulkmover.v1.Empty\x1a'.bulkmover.v1.GetSequenceNumberResponse\x12^\n" +
+	"\x0fFinalizeUpgrade\x12$.bulkmover.v1.FinalizeUpgradeRequest\x1a%.bulkmover.v1.FinalizeUpgradeResponse\x12P\n" +
 	"\x0fCreatePartition\x12$.bulkmover.v1.CreatePartitionRequest\x1a\x17.bulkmover.v1.Partition\x12G\n" +
 	"\fGetPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x17.bulkmover.v1.Partition\x12[\n" +
 	"\x0eListPartitions\x12#.bulkmover.v1.ListPartitionsRequest\x1a$.bulkmover.v1.ListPartitionsResponse\x12D\n" +
@@ -3592,7 +3802,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                         // 1: bulkmover.v1.Empty
@@ -3600,119 +3810,125 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*LookupRequest)(nil),                 // 3: bulkmover.v1.LookupRequest
 	(*GetStatusRequest)(nil),              // 4: bulkmover.v1.GetStatusRequest
 	(*ClusterStatus)(nil),                 // 5: bulkmover.v1.ClusterStatus
-	(*LoadSample)(nil),                    // 6: bulkmover.v1.LoadSample
-	(*GroupStatus)(nil),                   // 7: bulkmover.v1.GroupStatus
-	(*GroupInventory)(nil),                // 8: bulkmover.v1.GroupInventory
-	(*GroupRegistry)(nil),                 // 9: bulkmover.v1.GroupRegistry
-	(*NodeStatus)(nil),                    // 10: bulkmover.v1.NodeStatus
-	(*ScrubStatus)(nil),                   // 11: bulkmover.v1.ScrubStatus
-	(*Load)(nil),                          // 12: bulkmover.v1.Load
-	(*Partition)(nil),                     // 13: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil),        // 14: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),              // 15: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),         // 16: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),        // 17: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),                  // 18: bulkmover.v1.Verification
-	(*MoveOptions)(nil),                   // 19: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),                  // 20: bulkmover.v1.MoveProgress
-	(*Move)(nil),                          // 21: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),              // 22: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),                   // 23: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),              // 24: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),             // 25: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),             // 26: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),                   // 27: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),               // 28: bulkmover.v1.AddGroupRequest
-	(*SetGroupDrainingRequest)(nil),       // 29: bulkmover.v1.SetGroupDrainingRequest
-	(*AcceptRestoreRequest)(nil),          // 30: bulkmover.v1.AcceptRestoreRequest
-	(*RemoveGroupRequest)(nil),            // 31: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),            // 32: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),             // 33: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),         // 34: bulkmover.v1.TransferLeaderRequest
-	nil,                                   // 35: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	nil,                                   // 36: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 37: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 38: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 39: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 40: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 41: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                         // 42: bulkmover.v1.Route
+	(*UpgradeBlocker)(nil),                // 6: bulkmover.v1.UpgradeBlocker
+	(*FinalizeUpgradeRequest)(nil),        // 7: bulkmover.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),       // 8: bulkmover.v1.FinalizeUpgradeResponse
+	(*LoadSample)(nil),                    // 9: bulkmover.v1.LoadSample
+	(*GroupStatus)(nil),                   // 10: bulkmover.v1.GroupStatus
+	(*GroupInventory)(nil),                // 11: bulkmover.v1.GroupInventory
+	(*GroupRegistry)(nil),                 // 12: bulkmover.v1.GroupRegistry
+	(*NodeStatus)(nil),                    // 13: bulkmover.v1.NodeStatus
+	(*ScrubStatus)(nil),                   // 14: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                          // 15: bulkmover.v1.Load
+	(*Partition)(nil),                     // 16: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil),        // 17: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),              // 18: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),         // 19: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),        // 20: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),                  // 21: bulkmover.v1.Verification
+	(*MoveOptions)(nil),                   // 22: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),                  // 23: bulkmover.v1.MoveProgress
+	(*Move)(nil),                          // 24: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),              // 25: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),                   // 26: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),              // 27: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),             // 28: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),             // 29: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),                   // 30: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),               // 31: bulkmover.v1.AddGroupRequest
+	(*SetGroupDrainingRequest)(nil),       // 32: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),          // 33: bulkmover.v1.AcceptRestoreRequest
+	(*RemoveGroupRequest)(nil),            // 34: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),            // 35: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),             // 36: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),         // 37: bulkmover.v1.TransferLeaderRequest
+	nil,                                   // 38: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 39: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 40: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 41: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 42: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 43: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 44: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                         // 45: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
-	7,  // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
-	21, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
-	6,  // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
-	10, // 3: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
-	12, // 4: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
-	13, // 5: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
-	8,  // 6: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
-	35, // 7: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	36, // 8: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	9,  // 9: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
-	27, // 10: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	38, // 11: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
-	11, // 12: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	12, // 13: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	13, // 14: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	40, // 15: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 16: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	41, // 17: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	19, // 18: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	20, // 19: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	19, // 20: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	21, // 21: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	27, // 22: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	27, // 23: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	37, // 24: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	39, // 25: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	27, // 26: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	3,  // 27: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	1,  // 28: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	4,  // 29: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	1,  // 30: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	14, // 31: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	15, // 32: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	16, // 33: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	15, // 34: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	15, // 35: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	22, // 36: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	23, // 37: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	24, // 38: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	26, // 39: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	23, // 40: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	28, // 41: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	29, // 42: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	31, // 43: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	30, // 44: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	32, // 45: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	33, // 46: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	34, // 47: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	42, // 48: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	42, // 49: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	5,  // 50: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	2,  // 51: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	13, // 52: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	13, // 53: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	17, // 54: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 55: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	18, // 56: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	21, // 57: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	21, // 58: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	25, // 59: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	21, // 60: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	21, // 61: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	7,  // 62: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	7,  // 63: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 64: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	7,  // 65: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	7,  // 66: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	7,  // 67: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	7,  // 68: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	48, // [48:69] is the sub-list for method output_type
-	27, // [27:48] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
+	24, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
+	9,  // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
+	6,  // 3: bulkmover.v1.ClusterStatus.upgrade_blockers:type_name -> bulkmover.v1.UpgradeBlocker
+	13, // 4: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
+	15, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
+	16, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
+	11, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
+	38, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	39, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	12, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
+	30, // 11: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
+	41, // 12: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	14, // 13: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	15, // 14: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	16, // 15: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	43, // 16: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	0,  // 17: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	44, // 18: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	22, // 19: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	23, // 20: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	22, // 21: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	24, // 22: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	30, // 23: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	30, // 24: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	40, // 25: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	42, // 26: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	30, // 27: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	3,  // 28: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	1,  // 29: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	4,  // 30: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	1,  // 31: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	7,  // 32: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	17, // 33: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	18, // 34: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	19, // 35: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	18, // 36: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	18, // 37: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	25, // 38: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	26, // 39: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	27, // 40: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	29, // 41: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	26, // 42: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	31, // 43: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	32, // 44: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	34, // 45: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	33, // 46: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	35, // 47: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	36, // 48: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	37, // 49: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	45, // 50: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	45, // 51: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	5,  // 52: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	2,  // 53: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	8,  // 54: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	16, // 55: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	16, // 56: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	20, // 57: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 58: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	21, // 59: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	24, // 60: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	24, // 61: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	28, // 62: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	24, // 63: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	24, // 64: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	10, // 65: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 66: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 67: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	10, // 68: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	10, // 69: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 70: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 71: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	50, // [50:72] is the sub-list for method output_type
+	28, // [28:50] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -3721,14 +3937,14 @@ func file_bulkmoverpb_admin_proto_init() {
 		return
 	}
 	file_bulkmoverpb_kv_proto_init()
-	file_bulkmoverpb_admin_proto_msgTypes[25].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

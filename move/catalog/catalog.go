@@ -20,6 +20,7 @@ import (
 
 // A catalog of any version from minFormatVersion is also a valid one of formatVersion. Version 2 added states
 // that an older binary would misread, such as a store that two moves share. Version 3 added the table of terms.
+// A higher format version equals the catalog's cluster version, so an earlier release refuses such a catalog.
 const minFormatVersion, formatVersion = 1, 3
 
 // Catalog is one replica's instance of the state machine.
@@ -41,7 +42,7 @@ type Effect struct {
 	RemovedStoreID uint64
 }
 
-// New returns the catalog of a new group.
+// New returns the catalog of a new group, at clusterpb.MinClusterVersion.
 func New(members []*clusterpb.Member) *Catalog {
 	return newFromState(proto.CloneOf(&clusterpb.Catalog{FormatVersion: formatVersion, Members: members}))
 }
@@ -52,10 +53,10 @@ func Decode(data []byte) (*Catalog, error) {
 	if err := proto.Unmarshal(data, state); err != nil {
 		return nil, fmt.Errorf("decode catalog: %w", err)
 	}
-	if state.FormatVersion < minFormatVersion || state.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("catalog has format version %d; this binary reads versions %d to %d", state.FormatVersion, minFormatVersion, formatVersion)
+	if err := checkFormatVersion(state); err != nil {
+		return nil, err
 	}
-	state.FormatVersion = formatVersion
+	state.FormatVersion = max(state.FormatVersion, formatVersion)
 	if err := checkInvariants(state); err != nil {
 		return nil, fmt.Errorf("decode catalog: %w", err)
 	}
@@ -82,6 +83,9 @@ func (c *Catalog) Encode() ([]byte, error) {
 
 // Apply applies the command at index. An error is a refusal, and the catalog is then unchanged.
 func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error) {
+	if err := c.CheckCommandVersion(command); err != nil {
+		return Effect{}, err
+	}
 	if len(c.state.SuspendedPartitions) > 0 && IsMoveCommand(command) {
 		if err := c.checkNotSuspended(c.getMovedPartition(command)); err != nil {
 			return Effect{}, err
@@ -158,6 +162,8 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 	case *clusterpb.Command_ForgetNames:
 		c.forgetNames(kind.ForgetNames)
 		return Effect{}, nil
+	case *clusterpb.Command_SetClusterVersion:
+		return Effect{}, c.setClusterVersion(kind.SetClusterVersion.GetVersion())
 	case *clusterpb.Command_ExpectMember:
 		return Effect{}, c.expectMember(kind.ExpectMember)
 	case *clusterpb.Command_ChangeMember:

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -41,6 +42,8 @@ type memoryLog struct {
 	unprovenStartID uint64
 	// isDiskFull makes every write fail with a refusal.
 	isDiskFull bool
+	// clusterVersion is that of the control group's catalog; 0 selects the highest.
+	clusterVersion uint32
 
 	// faultKind fires when stepCount reaches faultStep.
 	stepCount, faultStep int
@@ -94,6 +97,11 @@ func (s memoryStore) GetUnprovenStartID() (id uint64) {
 }
 
 func (memoryStore) GetIncarnation() uint64 { return 1 }
+
+func (s memoryStore) GetClusterVersion() (version uint32) {
+	s.runLocked(func() { version = cmp.Or(s.clusterVersion, clusterpb.MaxClusterVersion) })
+	return version
+}
 
 func (s memoryStore) GetJoinedMembers() *clusterpb.GroupAddress { return s.GetMembers() }
 

@@ -265,7 +265,7 @@ func (w RecorderServer) GetGroupProgress(
 		awaitedIDs = current.fetchObservedIndexes(ctx, request.Group)
 	}
 	progress := proto.CloneOf(current.recorder.getProgress(request.Group))
-	progress.AwaitedGroups = awaitedIDs
+	progress.AwaitedGroups, progress.ClusterVersion = awaitedIDs, current.getClusterVersion()
 	if target, err := current.getGroup(request.Group); err == nil {
 		progress.Voters = listVoters(current.getGroupRecord(target))
 		if err := current.compareWaitingLogs(target); err != nil {

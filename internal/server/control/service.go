@@ -56,6 +56,8 @@ type Store interface {
 	GetUnprovenStartID() uint64
 	// GetIncarnation returns a value that differs between control groups that were formed separately.
 	GetIncarnation() uint64
+	// GetClusterVersion returns the cluster version of the control group's catalog.
+	GetClusterVersion() uint32
 	// NewNotLeaderError returns a refusal with the control group's route.
 	NewNotLeaderError() error
 	// Confirm returns nil if this node led in term at some time during the call.

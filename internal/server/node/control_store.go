@@ -33,6 +33,8 @@ func (s controlStore) GetUnprovenStartID() uint64 { return s.replica.GetUnproven
 
 func (s controlStore) GetIncarnation() uint64 { return s.replica.GetIncarnation() }
 
+func (s controlStore) GetClusterVersion() uint32 { return s.replica.GetClusterVersion() }
+
 func (s controlStore) NewNotLeaderError() error { return s.replica.NewNotLeaderError() }
 
 func (s controlStore) Confirm(ctx context.Context, term uint64) error {

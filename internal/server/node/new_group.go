@@ -14,14 +14,15 @@ import (
 
 // checkNewGroup implements replica.Config.CheckNewGroup. Nodes that are to replace all members of a group list only
 // each other in --peers, and would otherwise form a second, empty group with its ID.
-func (n *node) checkNewGroup(ctx context.Context) error {
+func (n *node) checkNewGroup(ctx context.Context) (clusterVersion uint32, err error) {
 	if n.config.Group != controlGroupID {
 		progress, err := n.getGroupProgress(ctx,
 			&clusterpb.GetGroupProgressRequest{Group: n.config.Group, NodeId: n.config.ID})
 		if err != nil {
-			return fmt.Errorf("the control group does not answer: %w", err)
+			return 0, fmt.Errorf("the control group does not answer: %w", err)
 		}
-		return n.checkPeersAreMembers((&clusterpb.GroupAddress{Nodes: progress.Voters}).NewRoute().NodeIds)
+		return max(progress.ClusterVersion, clusterpb.MinClusterVersion),
+			n.checkPeersAreMembers((&clusterpb.GroupAddress{Nodes: progress.Voters}).NewRoute().NodeIds)
 	}
 	for _, address := range n.config.ControlAddresses {
 		if slices.ContainsFunc(n.config.Peers, func(peer *bulkmoverpb.NodeAddress) bool { return peer.Address == address }) {
@@ -29,13 +30,13 @@ func (n *node) checkNewGroup(ctx context.Context) error {
 		}
 		route, err := n.fetchControlRoute(ctx, address)
 		if err != nil {
-			return fmt.Errorf("%s is in --control but not in --peers, and does not answer: %w", address, err)
+			return 0, fmt.Errorf("%s is in --control but not in --peers, and does not answer: %w", address, err)
 		}
 		if err := n.checkPeersAreMembers(route.NodeIds); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 // checkPeersAreMembers returns an error unless memberIDs is empty, or has exactly the IDs in --peers.

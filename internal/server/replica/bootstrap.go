@@ -35,12 +35,16 @@ func (r *Replica) formGroup(ctx context.Context, seeds []*clusterpb.Member) (wai
 		initialMembers = append(initialMembers,
 			&clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true})
 	}
+	var clusterVersion uint32
 	if check := r.config.CheckNewGroup; check != nil {
 		callContext, cancel := context.WithTimeout(ctx, controlCallTimeout)
 		defer cancel()
-		if err := check(callContext); err != nil {
+		if clusterVersion, err = check(callContext); err != nil {
 			return "no new group forms: " + err.Error(), notify.Sleep(ctx, joinInterval)
 		}
+	}
+	if waitReason := r.setInitialVersion(initialMembers, clusterVersion); waitReason != "" {
+		return waitReason, nil
 	}
 	slices.SortFunc(initialMembers, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
 	return "", r.bootstrap(initialMembers)
@@ -55,7 +59,11 @@ func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
 				r.getStoresDirectory(), len(names), r.config.Group),
 		)
 	}
-	snapshot, err := newSnapshot(catalog.New(initialMembers), 1, 1)
+	initial, err := catalog.NewAtVersion(initialMembers, initialMembers[0].InitialClusterVersion)
+	if err != nil {
+		return err
+	}
+	snapshot, err := newSnapshot(initial, 1, 1)
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,12 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // An entry's data is the format version (1 byte), the proposer's term and the proposal ID (8 bytes
-// each, big-endian), and the encoded Command.
+// each, big-endian), and the encoded Command. The format version of a command that the previous release does not
+// know is its cluster version, so that such a release stops instead of skipping or misreading it.
 const (
 	entryFormatVersion = 1
 	entryHeaderBytes   = 17
@@ -31,6 +33,9 @@ type entryHeader struct {
 func encodeEntry(command *clusterpb.Command) ([]byte, error) {
 	data := make([]byte, entryHeaderBytes, entryHeaderBytes+proto.Size(command))
 	data[0] = entryFormatVersion
+	if version := catalog.GetIntroducingVersion(command); version > clusterpb.MinClusterVersion {
+		data[0] = byte(version)
+	}
 	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, command)
 }
 
@@ -44,9 +49,9 @@ func decodeEntry(data []byte) (entryHeader, *clusterpb.Command, error) {
 		return entryHeader{}, nil, fmt.Errorf("log entry is %d bytes; its header alone is %d",
 			len(data), entryHeaderBytes)
 	}
-	if data[0] != entryFormatVersion {
-		return entryHeader{}, nil, fmt.Errorf("log entry has format version %d; this binary reads version %d",
-			data[0], entryFormatVersion)
+	if version := uint32(data[0]); version != entryFormatVersion && !clusterpb.IsGatedVersion(version) {
+		return entryHeader{}, nil, fmt.Errorf("log entry has format version %d; this binary supports cluster version %d at most",
+			version, clusterpb.MaxClusterVersion)
 	}
 	command := &clusterpb.Command{}
 	header := entryHeader{term: binary.BigEndian.Uint64(data[1:]), proposalID: binary.BigEndian.Uint64(data[9:])}

@@ -165,6 +165,9 @@ func (r *Replica) admitRequest(
 func (r *Replica) propose(
 	ctx context.Context, command *clusterpb.Command, term uint64, change *raftpb.ConfChangeSingle,
 ) (move.Result, error) {
+	if err := r.checkProposalVersion(ctx, command); err != nil {
+		return move.Result{}, err
+	}
 	data, err := encodeEntry(command)
 	if err != nil {
 		return move.Result{}, bulkmoverpb.NewInvalid("encode the command: %v", err)

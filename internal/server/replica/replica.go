@@ -69,8 +69,9 @@ type Config struct {
 	// only with each other.
 	GetGroupProgress func(context.Context, *clusterpb.GetGroupProgressRequest) (*clusterpb.GroupProgress, error)
 	IsControlGroup   bool
-	// CheckNewGroup returns an error unless the cluster permits the Seeds to form the group. It may be nil.
-	CheckNewGroup func(context.Context) error
+	// CheckNewGroup returns an error unless the cluster permits the Seeds to form the group. It returns the
+	// cluster's version, or 0 for a new cluster. It may be nil.
+	CheckNewGroup func(context.Context) (clusterVersion uint32, err error)
 	// SyncMarker is nil if the host has none. The log is then unproven at each start.
 	SyncMarker *syncmarker.Marker
 	// DiskProbe times the Engine's reads from the disk. It is nil if nothing does.

@@ -37,7 +37,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 		},
 	}
 	status.Node.Ready, status.Node.Version = r.checkReady(status) == nil, buildinfo.GetVersion()
-	status.Node.Scrub = r.scrubber.GetStatus()
+	status.Node.Scrub, status.Node.MaxClusterVersion = r.scrubber.GetStatus(), clusterpb.MaxClusterVersion
 	status.Leadership = r.getLeadershipReport()
 	status.Node.DelayMs = float64(leadership.GetExpectedDelay(status.Leadership.Delay)) / float64(time.Millisecond)
 	status.Node.SlowReason = r.getSlowReason(status.Leadership.Delay)
@@ -80,7 +80,7 @@ func (r *Replica) isCaughtUp(member *clusterpb.Member) bool {
 
 // DescribeGroup returns the part of the group's status that concerns its log and its members.
 func (r *Replica) DescribeGroup() *bulkmoverpb.GroupStatus {
-	group := &bulkmoverpb.GroupStatus{Id: r.config.Group}
+	group := &bulkmoverpb.GroupStatus{Id: r.config.Group, ClusterVersion: r.GetClusterVersion()}
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { group.RestoreCount = current.GetRestoreCount() })
 	own := r.GetStatus()
 	group.Nodes, group.CommittedIndex = r.describeMembers(own), own.AppliedIndex

@@ -1,0 +1,38 @@
+package catalog
+
+import "github.com/porchester-graph/bulkmover/api/clusterpb"
+
+// GetIntroducingVersion returns the lowest cluster version whose binaries know the kind of command and every field
+// that it sets. A kind that is not listed here is new. A new field of a listed kind needs a case of its own.
+func GetIntroducingVersion(command *clusterpb.Command) uint32 {
+	switch command.GetKind().(type) {
+	case nil,
+		*clusterpb.Command_Write,
+		*clusterpb.Command_CreatePartition,
+		*clusterpb.Command_DropPartition,
+		*clusterpb.Command_VerifyPartition,
+		*clusterpb.Command_SampleDigests,
+		*clusterpb.Command_AdvanceFence,
+		*clusterpb.Command_PutMove,
+		*clusterpb.Command_Freeze,
+		*clusterpb.Command_Unfreeze,
+		*clusterpb.Command_CommitMove,
+		*clusterpb.Command_AbortMove,
+		*clusterpb.Command_MarkDelivered,
+		*clusterpb.Command_ReleaseSource,
+		*clusterpb.Command_BeginIncoming,
+		*clusterpb.Command_Ingest,
+		*clusterpb.Command_Activate,
+		*clusterpb.Command_DiscardIncoming,
+		*clusterpb.Command_RevokeIncoming,
+		*clusterpb.Command_ExpectMember,
+		*clusterpb.Command_ChangeMember,
+		*clusterpb.Command_ApplyDirectoryOwnership,
+		*clusterpb.Command_ForgetNames,
+		*clusterpb.Command_QuarantinePartition,
+		*clusterpb.Command_UpdateRegistry:
+		return clusterpb.ClusterVersion4
+	default:
+		return clusterpb.ClusterVersion5
+	}
+}
