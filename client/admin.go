@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -48,19 +46,15 @@ func runInSequence(ctx context.Context, template call, request sequencedRequest)
 		issued, fetch := &bulkmoverpb.GetSequenceNumberResponse{}, template
 		fetch.method, fetch.kind = bulkmoverpb.Admin_GetSequenceNumber_FullMethodName, kindRead
 		fetch.request, fetch.response = &bulkmoverpb.Empty{}, issued
-		// The nodes of earlier releases have no sequence numbers.
-		if err := fetch.run(ctx); err != nil && status.Code(err) != codes.Unimplemented {
+		if err := fetch.run(ctx); err != nil {
 			return err
 		}
 		numbered, routed := request.ProtoReflect().New(), template
 		proto.Merge(numbered.Interface(), request)
 		numbered.Set(numbered.Descriptor().Fields().ByName("sequence_number"),
 			protoreflect.ValueOfUint64(issued.SequenceNumber))
-		routed.request = numbered.Interface()
-		if issued.SequenceNumber != 0 {
-			// The control group recognizes a repeated creation or drop by its number, and continues a restore.
-			routed.kind = kindIdempotentWrite
-		}
+		// The control group recognizes a repeated creation or drop by its number, and continues a forced recovery.
+		routed.request, routed.kind = numbered.Interface(), kindIdempotentWrite
 		err := routed.run(ctx)
 		if !bulkmoverpb.GetRefusal(err).GetSuperseded() {
 			return err

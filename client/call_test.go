@@ -252,25 +252,6 @@ func TestGroupChangesGetRequestID(t *testing.T) {
 	}
 }
 
-func TestCreateAndDropAreNotRepeatedWithoutASequenceNumber(t *testing.T) {
-	runSimulated(t, func(t *testing.T) {
-		control := startMockGroup(t, 0, failWith(errMockUnknownOutcome))
-		for _, node := range control.nodes {
-			// No node redirects, so every call that arrives is an attempt that may have applied.
-			node.setHandler(failWith(errMockUnknownOutcome))
-			node.lacksSequenceNumbers.Store(true)
-		}
-		admin := newTestClient(t, control.getAddresses()).Admin()
-		_, err := admin.CreatePartition(newTestContext(t),
-			&bulkmoverpb.CreatePartitionRequest{Name: testPartition, Group: 1})
-		requireErrorClass(t, err, ErrOutcomeUnknown)
-		requireCallCount(t, control, "CreatePartition", 1)
-		_, err = admin.DropPartition(newTestContext(t), &bulkmoverpb.PartitionRequest{Name: testPartition})
-		requireErrorClass(t, err, ErrOutcomeUnknown)
-		requireCallCount(t, control, "DropPartition", 1)
-	})
-}
-
 func TestDropIsRepeatedWithTheSameSequenceNumber(t *testing.T) {
 	runSimulated(t, func(t *testing.T) {
 		control := startMockGroup(t, 0, respondWith(nil))

@@ -36,23 +36,25 @@ type FencedWriter struct {
 
 // NewFencedWriter advances the fence of partition and returns a writer for it.
 func (c *Client) NewFencedWriter(ctx context.Context, partition string) (*FencedWriter, error) {
-	// The first Batch obtains another fence, because a writer of an earlier release can adopt this one.
-	_, err := bulkmoverpb.NewKVClient(c).AdvanceFence(ctx, &bulkmoverpb.AdvanceFenceRequest{Partition: partition})
-	if err != nil {
-		return nil, err
-	}
-	return &FencedWriter{client: c, partition: partition, advanceLock: semaphore.NewWeighted(1)}, nil
+	return c.newFencedWriter(ctx, partition, false)
 }
 
 // NewSharedFencedWriter is NewFencedWriter for loaders that write different keys of one partition in parallel. Such a
 // writer uses the fence of other shared writers instead of waiting for them. So a batch that it has given up can still
 // apply after another shared writer's later Batch.
 func (c *Client) NewSharedFencedWriter(ctx context.Context, partition string) (*FencedWriter, error) {
-	writer, err := c.NewFencedWriter(ctx, partition)
-	if err == nil {
-		writer.isShared = true
+	return c.newFencedWriter(ctx, partition, true)
+}
+
+func (c *Client) newFencedWriter(ctx context.Context, partition string, isShared bool) (*FencedWriter, error) {
+	if _, err := bulkmoverpb.ValidateRequest(&bulkmoverpb.AdvanceFenceRequest{Partition: partition}); err != nil {
+		return nil, newCallError(err, false, nil)
 	}
-	return writer, err
+	writer := &FencedWriter{client: c, partition: partition, isShared: isShared, advanceLock: semaphore.NewWeighted(1)}
+	if _, err := writer.obtainFence(ctx, time.Now()); err != nil {
+		return nil, err
+	}
+	return writer, nil
 }
 
 // Batch applies all of mutations, in order, or none.

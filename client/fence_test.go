@@ -12,8 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// Another writer may adopt the fence of NewFencedWriter, and give up a batch that carries it, before that call returns.
-func TestFirstBatchesCarryAFenceFromAfterTheWritersCreation(t *testing.T) {
+func TestFirstBatchesCarryTheFenceOfTheWritersCreation(t *testing.T) {
 	runSimulated(t, func(t *testing.T) {
 		cluster := startMockCluster(t)
 		c, ctx := cluster.newWarmClient(t), newTestContext(t)
@@ -23,8 +22,8 @@ func TestFirstBatchesCarryAFenceFromAfterTheWritersCreation(t *testing.T) {
 			case *bulkmoverpb.AdvanceFenceRequest:
 				return &bulkmoverpb.AdvanceFenceResponse{Fence: fmt.Append(nil, fenceCount.Add(1))}, nil
 			case *bulkmoverpb.BatchRequest:
-				if string(request.Fence) == fmt.Sprint(countAtCreation.Load()) {
-					t.Errorf("a batch carries fence %s, which NewFencedWriter obtained", request.Fence)
+				if string(request.Fence) != fmt.Sprint(countAtCreation.Load()) {
+					t.Errorf("a batch carries fence %s, expected %d from NewFencedWriter", request.Fence, countAtCreation.Load())
 				}
 			}
 			return nil, nil

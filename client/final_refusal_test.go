@@ -7,30 +7,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
-
-func TestLaterWriteToAnEarlierReleaseIsNotResent(t *testing.T) {
-	suppliedID := &bulkmoverpb.WriteID{Nonce: make([]byte, bulkmoverpb.NonceBytes), IsFirstAttempt: true}
-	for name, id := range map[string]*bulkmoverpb.WriteID{"generated ID": nil, "supplied ID": suppliedID} {
-		runSimulatedSubtest(t, name, func(t *testing.T) {
-			cluster := startMockCluster(t)
-			cluster.source.nodes[0].writePositionError = status.Error(codes.Unimplemented, "unknown method")
-			c := newTestClient(t, cluster.control.getAddresses())
-			requireSuccess(t, putTestKey(t, c))
-			cluster.source.setLeader(0, handlePuts(switchAfter(1, failWith(errMockUnknownOutcome), respondWith(nil))))
-			_, err := bulkmoverpb.NewKVClient(c).Put(newTestContext(t),
-				&bulkmoverpb.PutRequest{Partition: testPartition, Key: testKey, WriteId: id})
-			requireErrorClass(t, err, ErrOutcomeUnknown)
-			requireCallCount(t, &mockGroup{nodes: cluster.source.nodes[:1]}, "Put", 2)
-		})
-	}
-}
 
 // handleRequests passes requests of type Request to handler, and answers any other, such as a probe, with success.
 func handleRequests[Request any](handler mockHandler) mockHandler {

@@ -30,12 +30,9 @@ type mockNode struct {
 	handler  atomic.Pointer[mockHandler]
 	counts   sync.Map // method name -> *atomic.Int64
 	// These are the answer to GetWritePosition, which does not reach handler.
-	writePosition      atomic.Uint64
-	writePositionError error
+	writePosition atomic.Uint64
 	// isControlNode makes the node refuse every KV call, so that no search mistakes it for the owner of a partition.
 	isControlNode atomic.Bool
-	// lacksSequenceNumbers makes the node answer GetSequenceNumber as an earlier release does.
-	lacksSequenceNumbers atomic.Bool
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -117,12 +114,9 @@ func (n *mockNode) callHandler(ctx context.Context, method string, request any) 
 		return refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil)(ctx, request)
 	}
 	if method == "GetWritePosition" {
-		return &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}, n.writePositionError
+		return &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}, nil
 	}
 	if method == "GetSequenceNumber" {
-		if n.lacksSequenceNumbers.Load() {
-			return bulkmoverpb.UnimplementedAdminServer{}.GetSequenceNumber(ctx, nil)
-		}
 		return &bulkmoverpb.GetSequenceNumberResponse{SequenceNumber: uint64(n.getCounter(method).Load())}, nil
 	}
 	response, err := (*n.handler.Load())(ctx, request)

@@ -7,16 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 var processStartedAt = time.Now()
 
 // writePosition is the latest write position that a partition has returned. A stale value can cause a refusal,
-// but never a write that applies twice. A recent one also proves that the nodes honor write IDs.
+// but never a write that applies twice.
 type writePosition struct {
 	value atomic.Uint64
 	// expiresAfter is a time since processStartedAt.
@@ -62,10 +59,7 @@ type identifiedWrite struct {
 
 // attachWriteID replaces the request by a copy that has the ID in c.write.
 func (c *call) attachWriteID(ctx context.Context) error {
-	if err := c.refreshWritePosition(ctx); status.Code(err) == codes.Unimplemented {
-		c.kind = kindWrite // A node of an earlier release ignores the ID, and would apply every attempt.
-		return nil
-	} else if err != nil {
+	if err := c.refreshWritePosition(ctx); err != nil {
 		return err
 	}
 	write := &identifiedWrite{}
@@ -126,11 +120,10 @@ func (c *call) updateWriteID() {
 	}
 }
 
-// recordWritePosition keeps the write position of a successful call's response, if it has one. The response to a
-// write without an ID may be that of a node of an earlier release, which has no position.
+// recordWritePosition keeps the write position of a successful call's response, if it has one.
 func (c *call) recordWritePosition() {
 	response, hasPosition := c.response.(interface{ GetWritePosition() uint64 })
-	if hasPosition && c.entry != nil && c.kind != kindWrite {
+	if hasPosition && c.entry != nil {
 		c.entry.writePosition.update(response.GetWritePosition(), c.attemptedAt)
 	}
 }

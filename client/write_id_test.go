@@ -5,8 +5,6 @@ import (
 	"sync"
 	"testing"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -123,18 +121,6 @@ func TestFencedBatchKeepsItsIDWhenTheFenceChanges(t *testing.T) {
 		})
 		requireSuccess(t, writer.Batch(newTestContext(t), []*bulkmoverpb.Mutation{{Key: testKey}}))
 		recorder.requireOneWrite(t)
-	})
-}
-
-func TestWriteToAnEarlierReleaseIsNotResent(t *testing.T) {
-	runSimulated(t, func(t *testing.T) {
-		cluster := startMockCluster(t)
-		cluster.source.nodes[0].writePositionError = status.Error(codes.Unimplemented, "unknown method")
-		cluster.source.setLeader(0, failWith(errMockUnknownOutcome))
-		requireErrorClass(t, putTestKey(t, newTestClient(t, cluster.control.getAddresses())), ErrOutcomeUnknown)
-		if count := cluster.source.nodes[0].getCounter("Put").Load(); count != 1 {
-			t.Fatalf("the leader received %d Put calls, expected 1", count)
-		}
 	})
 }
 

@@ -132,3 +132,12 @@ This is a model-labelled review, by a model that wrote neither. `checkMoveAmplif
 denominator is constant, so it ends early only when it has already failed. `a430dd1` changes no test, and compares the same values.
 
 `TestCompactionsDoNotAmplifyAMoveUnderWrites` measured 1.32 to 1.41 in 60 runs, four at a time on two cores of a busy machine.
+
+## Tests of code that existed only for earlier programs
+
+The client no longer works with nodes of the first two releases, so three tests of that fallback went with it: `TestWriteToAnEarlierReleaseIsNotResent`,
+`TestLaterWriteToAnEarlierReleaseIsNotResent` and `TestCreateAndDropAreNotRepeatedWithoutASequenceNumber`. Such a node now fails the call before any write is sent.
+`TestFirstBatchesCarryAFenceFromAfterTheWritersCreation` required a second fence, which only a writer of the second release made necessary. It is now
+`TestFirstBatchesCarryTheFenceOfTheWritersCreation`.
+
+`TestKnownIssueNewClientJoinsTheClusterThatReusesAllOfItsEndpoints` became `TestPlaintextClientBeyondLoopbackNeedsAClusterID`.

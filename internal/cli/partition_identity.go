@@ -3,9 +3,6 @@ package cli
 import (
 	"fmt"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -16,9 +13,6 @@ func (in *invocation) identifyPartition(name string) (checkSamePartition func() 
 	fetchRangeIndex := func() (uint64, error) {
 		response, err := bulkmoverpb.NewKVClient(in.client).
 			GetWritePosition(in.ctx, &bulkmoverpb.GetWritePositionRequest{Partition: name})
-		if status.Code(err) == codes.Unimplemented {
-			return 0, nil // The nodes of the first release have no write positions.
-		}
 		return response.GetWritePosition() / storemachine.NewWritePosition(1), err
 	}
 	expectedIndex, err := fetchRangeIndex()
