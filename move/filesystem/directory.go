@@ -19,17 +19,25 @@ func SyncDirectory(fs FS, directory string) error {
 	return nil
 }
 
-// CreateDirectory durably creates directory and its missing ancestors. It syncs the parent even if
-// directory exists, because its creator may have crashed before doing so.
+// PrivateDirectoryMode lets only the owner reach a directory's files.
+const PrivateDirectoryMode os.FileMode = 0o700
+
+// CreateDirectory durably creates directory, with PrivateDirectoryMode, and its missing ancestors. It syncs the
+// parent even if directory exists, because its creator may have crashed before doing so.
 func CreateDirectory(fs FS, directory string) error {
+	return createDirectory(fs, directory, PrivateDirectoryMode)
+}
+
+func createDirectory(fs FS, directory string, mode os.FileMode) error {
 	directory = filepath.Clean(directory) // removes a trailing separator
 	parent := filepath.Dir(directory)
 	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != directory {
-		if err := CreateDirectory(fs, parent); err != nil {
+		// Another user's node can share an ancestor.
+		if err := createDirectory(fs, parent, 0o755); err != nil {
 			return err
 		}
 	}
-	if err := fs.MkdirAll(directory, 0o755); err != nil {
+	if err := fs.MkdirAll(directory, mode); err != nil {
 		return fmt.Errorf("create directory %s: %w", directory, err)
 	}
 	return SyncDirectory(fs, parent)

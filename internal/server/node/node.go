@@ -110,6 +110,9 @@ func runOnce(
 		return err
 	}
 	defer lock.Close()
+	if err := restrictDataDirectory(config.DataDirectory); err != nil {
+		return err
+	}
 	resourceBudget, err := newResourceBudget(config)
 	if err != nil {
 		return err
