@@ -65,7 +65,7 @@ type settings struct {
 	credentials          *security.Credentials // nil for plaintext
 	answers              answerTimes
 	// selectCluster is the Client's.
-	selectCluster func(ctx context.Context, first *node, id string) outcome
+	selectCluster func(ctx context.Context, first *node, remoteAddress net.Addr, id string) outcome
 }
 
 func (s *settings) hasMonitorRole() bool {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 // defaultClusterCheckTimeout is how long a silent endpoint delays a new client that does not know its cluster.
 const defaultClusterCheckTimeout = 500 * time.Millisecond
 
-// WithClusterID names the cluster, so that a node of any other refuses every call. By default the client adopts
-// the cluster of the endpoints that answer, and keeps it until Close. If they disagree, calls fail with ErrInvalid.
+// WithClusterID names the cluster, so that a node of any other refuses every call. A plaintext client needs it unless
+// its endpoints are on loopback. Without it, the client adopts the cluster of the endpoints that answer, and keeps that
+// until Close. If they disagree, or if the ID is needed and missing, calls fail with ErrInvalid.
 func WithClusterID(id string) Option {
 	return func(s *settings) { s.clusterID.adopt(id) }
 }
@@ -38,9 +40,15 @@ func (c *clusterID) adopt(id string) {
 	}
 }
 
-// selectCluster adopts id, the cluster of first, unless another endpoint belongs to another cluster.
-func (c *Client) selectCluster(ctx context.Context, first *node, id string) outcome {
+// selectCluster adopts id, the cluster of first, whose connection leads to remoteAddress. It refuses if nothing
+// identifies that cluster as the caller's, or if another endpoint belongs to another cluster.
+func (c *Client) selectCluster(ctx context.Context, first *node, remoteAddress net.Addr, id string) outcome {
 	c.settings.answers.recordAnswer()
+	if address, isTCP := remoteAddress.(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && c.settings.credentials == nil {
+		err := bulkmoverpb.NewInvalid("a plaintext client needs a cluster ID for endpoint %s, which is not on loopback; "+
+			"that node is in cluster %q. Set --cluster-id, BULKMOVER_CLUSTER_ID or client.WithClusterID", first.address, id)
+		return outcome{err: err, refusal: bulkmoverpb.GetRefusal(err), isAnswered: true}
+	}
 	selection := c.clusterSelections.DoChan("", func() (any, error) {
 		err := c.checkEndpointClusters(first, id)
 		if err == nil {

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -62,5 +64,28 @@ func TestConfiguredClusterSkipsAnEndpointOfAnother(t *testing.T) {
 		requireSuccess(t, putTestKey(t, c))
 		requireCallCount(t, owner, "Put", 1)
 		requireCallCount(t, otherControl, "Lookup", 0)
+	})
+}
+
+// nonLoopbackConnection is a connection in memory that reports an address of a documentation network as its peer.
+type nonLoopbackConnection struct{ net.Conn }
+
+func (nonLoopbackConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
+func TestPlaintextClientBeyondLoopbackNeedsAClusterID(t *testing.T) {
+	runSimulated(t, func(t *testing.T) {
+		owner := startClusterNode(t, "other", 1, respondWith(nil))
+		control := startClusterNode(t, "other", 0, respondWith(owner.getRoute(0, 1)))
+		dialer := WithDialOptions(grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := dialInMemory(ctx, address)
+			return nonLoopbackConnection{connection}, err
+		}))
+		err := putTestKey(t, newTestClient(t, control.getAddresses(), dialer))
+		requireErrorClass(t, err, ErrInvalid)
+		if !strings.Contains(err.Error(), `in cluster "other". Set --cluster-id`) {
+			t.Fatalf("error %q names neither the cluster nor the flag", err)
+		}
+		requireCallCount(t, control, "Lookup", 0)
+		requireSuccess(t, putTestKey(t, newTestClient(t, control.getAddresses(), dialer, WithClusterID("other"))))
 	})
 }

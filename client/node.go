@@ -266,7 +266,7 @@ func (n *node) send(
 	case refusal.GetReason() != bulkmoverpb.Refusal_REASON_WRONG_NODE:
 		return n.recordOutcome(err)
 	case !wasClusterKnown && len(refusal.ClusterId) > 0:
-		if result := n.settings.selectCluster(ctx, n, string(refusal.ClusterId)); result.err != nil {
+		if result := n.settings.selectCluster(ctx, n, remote.Addr, string(refusal.ClusterId)); result.err != nil {
 			return result
 		}
 		return n.send(ctx, connection, mode, method, request, response, options)

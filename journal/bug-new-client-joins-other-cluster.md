@@ -19,6 +19,10 @@ vote was rejected, because most of the addresses may be the reused ones.
 No fix is possible if every endpoint that answers belongs to the other cluster. The client's inputs, its endpoints and their answers, are then exactly
 those of a user who means that cluster, and whom it must serve. Only more input tells the two apart: `WithClusterID`, `--cluster-id` or a certificate.
 
+So the client now requires that input: without TLS, it adopts an ID only from a connection whose remote address is loopback, and `cluster init`
+writes the ID into `env.sh`. Checking the endpoint's text instead was rejected, because a name can resolve to loopback. The refusal names the cluster
+that answered, so that the user can check it.
+
 ## Test
 
 `TestNewClientRefusesEndpointsOfTwoClusters` in client.

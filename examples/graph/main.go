@@ -33,7 +33,7 @@ const (
 func main() {
 	endpoints := strings.Split(cmp.Or(os.Getenv("BULKMOVER_ENDPOINTS"), "127.0.0.1:7001"), ",")
 	cluster, err := client.New(endpoints, client.WithCertificates(os.Getenv("BULKMOVER_CERTS")),
-		client.WithUnreachableTimeout(3*time.Second))
+		client.WithClusterID(os.Getenv("BULKMOVER_CLUSTER_ID")), client.WithUnreachableTimeout(3*time.Second))
 	if err == nil {
 		err = runExample(context.Background(), cluster, os.Stdout)
 		cluster.Close()

@@ -32,6 +32,7 @@ func addBenchClusterFlags(
 	flags.SortFlags = false
 	flags.StringSliceVar(&config.Endpoints, "endpoints", nil,
 		"use the existing cluster at `HOST:PORT,...` instead of a local one")
+	addClusterIDFlag(cmd, &config.ClusterID)
 	addCertificatesFlag(cmd, &config.CertificateDirectory)
 	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS in a local cluster, which ignores --certs")
 	flags.StringVar(&config.Profile, "profile", "native",

@@ -28,7 +28,7 @@ func newClusterCommand() *cobra.Command {
   hosts/HOST/node-ID/   a node's node.conf and certificates, to copy to HOST
   admin/, client/, monitor/   a certificate directory for each role
   ca/                   the CA; keep it private
-  env.sh                sets the endpoints and the admin certificate for client commands
+  env.sh                sets the endpoints, the cluster ID and the admin certificate for client commands
 
 Each group registers itself once its nodes run. To add groups, repeat the command with a higher
 --groups or more lines at the end of the topology file: existing files are kept, and so are the

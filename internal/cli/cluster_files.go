@@ -95,8 +95,8 @@ func (d *deployment) writeFiles() error {
 			return err
 		}
 	}
-	script := fmt.Sprintf("export %s=%s\nexport %s=%s\n",
-		endpointsVariable, quoteForShell(d.getEndpoints()), certificatesVariable, quoteForShell(adminDirectory))
+	script := fmt.Sprintf("export %s=%s\nexport %s=%s\nexport %s=%s\n", endpointsVariable, quoteForShell(d.getEndpoints()),
+		clusterIDVariable, quoteForShell(d.clusterID), certificatesVariable, quoteForShell(adminDirectory))
 	return os.WriteFile(filepath.Join(d.outputDirectory, "env.sh"), []byte(script), 0o644)
 }
 

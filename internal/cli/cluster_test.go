@@ -191,7 +191,7 @@ func TestInitAddsGroupsAfterNodeReplacement(t *testing.T) {
 	for path, expected := range map[string]string{
 		getPath("b/node-8"):                "peers = 7=a:7003,8=b:7004,9=c:7003\ncontrol = a:7001,b:7003,c:7001\n",
 		getPath("b/node-11"):               "peers = 10=a:7004,11=b:7005,12=c:7004\n",
-		filepath.Join(directory, "env.sh"): "a:7001,b:7003,c:7001",
+		filepath.Join(directory, "env.sh"): "a:7001,b:7003,c:7001\nexport BULKMOVER_CLUSTER_ID=c\n",
 	} {
 		if content := readFile(path); !strings.Contains(content, expected) {
 			t.Errorf("%s lacks %q:\n%s", path, expected, content)

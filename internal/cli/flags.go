@@ -42,12 +42,16 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	cmd.Flags().StringVar(&flags.endpoints, "endpoints", "",
 		fmt.Sprintf("addresses of any nodes, as `HOST:PORT,...` (default $%s, or %s)",
 			endpointsVariable, defaultEndpoints))
-	cmd.Flags().StringVar(&flags.clusterID, "cluster-id", os.Getenv(clusterIDVariable),
-		"call only the cluster `NAME` (or set $"+clusterIDVariable+"; default: that of the endpoints, which must agree)")
+	addClusterIDFlag(cmd, &flags.clusterID)
 	addCertificatesFlag(cmd, &flags.certificateDirectory)
 	cmd.Flags().DurationVar(&flags.retryTimeout, "retry-timeout", defaultRetryTimeout,
 		"how long to retry a refused request; 0 is no limit")
 	return flags
+}
+
+func addClusterIDFlag(cmd *cobra.Command, clusterID *string) {
+	cmd.Flags().StringVar(clusterID, "cluster-id", os.Getenv(clusterIDVariable),
+		"call only the cluster `NAME` (or set $"+clusterIDVariable+"); required without TLS beyond loopback")
 }
 
 func addCertificatesFlag(cmd *cobra.Command, directory *string) {

@@ -26,6 +26,8 @@ const (
 // ClusterConfig selects an existing cluster if Endpoints is set, and otherwise a new local one.
 type ClusterConfig struct {
 	Endpoints []string `json:"endpoints,omitempty"`
+	// ClusterID names an existing cluster; see client.WithClusterID.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// CertificateDirectory selects TLS for an existing cluster, and TLS for a local one.
 	CertificateDirectory string `json:"certificate_directory,omitempty"`
 	TLS                  bool   `json:"tls,omitempty"`

@@ -70,7 +70,8 @@ func (e *environment) newClient(options ...client.Option) (*client.Client, error
 	if e.local != nil {
 		return e.local.NewClient(options...)
 	}
-	return client.New(e.config.Endpoints, append(options, client.WithCertificates(e.config.CertificateDirectory))...)
+	return client.New(e.config.Endpoints, append(options,
+		client.WithClusterID(e.config.ClusterID), client.WithCertificates(e.config.CertificateDirectory))...)
 }
 
 func (e *environment) startLocalCluster(ctx context.Context, profile string) (err error) {
