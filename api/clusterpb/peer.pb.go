@@ -168,9 +168,13 @@ type ReplicaStatus struct {
 	Fenced            bool `protobuf:"varint,24,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	RestoreInProgress bool `protobuf:"varint,25,opt,name=restore_in_progress,json=restoreInProgress,proto3" json:"restore_in_progress,omitempty"`
 	// Asks the receiver to flush its stores through this index. Only package member uses it.
-	FlushIndex    uint64 `protobuf:"varint,30,opt,name=flush_index,json=flushIndex,proto3" json:"flush_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FlushIndex uint64 `protobuf:"varint,30,opt,name=flush_index,json=flushIndex,proto3" json:"flush_index,omitempty"`
+	// Whether the sender's log is a file copy that has not caught up since.
+	IsLogCopied bool `protobuf:"varint,80,opt,name=is_log_copied,json=isLogCopied,proto3" json:"is_log_copied,omitempty"`
+	// Whether the sender led with a log that contradicts the control group's record. A running receiver repeats its admission.
+	HasDetectedRollback bool `protobuf:"varint,81,opt,name=has_detected_rollback,json=hasDetectedRollback,proto3" json:"has_detected_rollback,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -392,6 +396,20 @@ func (x *ReplicaStatus) GetFlushIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetIsLogCopied() bool {
+	if x != nil {
+		return x.IsLogCopied
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetHasDetectedRollback() bool {
+	if x != nil {
+		return x.HasDetectedRollback
+	}
+	return false
+}
+
 // PacingReport connects a group's members to its leader's pacing controller.
 type PacingReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -519,8 +537,10 @@ type ReplicaMetadata struct {
 	UnprovenStartId uint64 `protobuf:"varint,20,opt,name=unproven_start_id,json=unprovenStartId,proto3" json:"unproven_start_id,omitempty"`
 	// The GroupProgress.restored_node_ids of restore_count.
 	RestoredNodeIds []uint64 `protobuf:"varint,21,rep,packed,name=restored_node_ids,json=restoredNodeIds,proto3" json:"restored_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The only sync marker that can prove this log; empty if the latest start had none, or an earlier release wrote the log.
+	SyncMarkerPath []byte `protobuf:"bytes,80,opt,name=sync_marker_path,json=syncMarkerPath,proto3" json:"sync_marker_path,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -647,6 +667,13 @@ func (x *ReplicaMetadata) GetUnprovenStartId() uint64 {
 func (x *ReplicaMetadata) GetRestoredNodeIds() []uint64 {
 	if x != nil {
 		return x.RestoredNodeIds
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetSyncMarkerPath() []byte {
+	if x != nil {
+		return x.SyncMarkerPath
 	}
 	return nil
 }
@@ -986,7 +1013,9 @@ type GetGroupStatusRequest struct {
 	// Requests GroupInventory.owned_partitions.
 	ListsOwnedPartitions bool `protobuf:"varint,2,opt,name=lists_owned_partitions,json=listsOwnedPartitions,proto3" json:"lists_owned_partitions,omitempty"`
 	// When set, any node answers with the status that it fetches from the leader of this group.
-	RelayedGroup  *GroupAddress `protobuf:"bytes,3,opt,name=relayed_group,json=relayedGroup,proto3" json:"relayed_group,omitempty"`
+	RelayedGroup *GroupAddress `protobuf:"bytes,3,opt,name=relayed_group,json=relayedGroup,proto3" json:"relayed_group,omitempty"`
+	// The control group's record of the group from before this request, which the leader compares with its log.
+	Progress      *GroupProgress `protobuf:"bytes,80,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1067,13 @@ func (x *GetGroupStatusRequest) GetListsOwnedPartitions() bool {
 func (x *GetGroupStatusRequest) GetRelayedGroup() *GroupAddress {
 	if x != nil {
 		return x.RelayedGroup
+	}
+	return nil
+}
+
+func (x *GetGroupStatusRequest) GetProgress() *GroupProgress {
+	if x != nil {
+		return x.Progress
 	}
 	return nil
 }
@@ -2769,8 +2805,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xf5\n" +
-	"\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xcd\v\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2803,7 +2838,9 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x06fenced\x18\x18 \x01(\bR\x06fenced\x12.\n" +
 	"\x13restore_in_progress\x18\x19 \x01(\bR\x11restoreInProgress\x12\x1f\n" +
 	"\vflush_index\x18\x1e \x01(\x04R\n" +
-	"flushIndex\x1an\n" +
+	"flushIndex\x12\"\n" +
+	"\ris_log_copied\x18P \x01(\bR\visLogCopied\x122\n" +
+	"\x15has_detected_rollback\x18Q \x01(\bR\x13hasDetectedRollback\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xc0\x02\n" +
@@ -2815,7 +2852,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +
-	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xfe\x06\n" +
+	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa8\a\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2832,7 +2869,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0elog_generation\x18\v \x01(\x04R\rlogGeneration\x12S\n" +
 	"\x11accepted_recovery\x18\f \x01(\v2&.bulkmover.cluster.v1.AcceptedRecoveryR\x10acceptedRecovery\x12*\n" +
 	"\x11unproven_start_id\x18\x14 \x01(\x04R\x0funprovenStartId\x12*\n" +
-	"\x11restored_node_ids\x18\x15 \x03(\x04R\x0frestoredNodeIds\x1an\n" +
+	"\x11restored_node_ids\x18\x15 \x03(\x04R\x0frestoredNodeIds\x12(\n" +
+	"\x10sync_marker_path\x18P \x01(\fR\x0esyncMarkerPath\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"O\n" +
@@ -2860,11 +2898,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12(\n" +
-	"\x10store_last_index\x18\x03 \x01(\x04R\x0estoreLastIndex\"\xd4\x01\n" +
+	"\x10store_last_index\x18\x03 \x01(\x04R\x0estoreLastIndex\"\x95\x02\n" +
 	"\x15GetGroupStatusRequest\x12<\n" +
 	"\acontrol\x18\x01 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\acontrol\x124\n" +
 	"\x16lists_owned_partitions\x18\x02 \x01(\bR\x14listsOwnedPartitions\x12G\n" +
-	"\rrelayed_group\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\frelayedGroup\"9\n" +
+	"\rrelayed_group\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\frelayedGroup\x12?\n" +
+	"\bprogress\x18P \x01(\v2#.bulkmover.cluster.v1.GroupProgressR\bprogress\"9\n" +
 	"\x19DescribePartitionsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"\x87\x01\n" +
 	"\x16GetOutgoingMoveRequest\x12\x17\n" +
@@ -3063,18 +3102,19 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*LogPosition)(nil),               // 38: bulkmover.cluster.v1.LogPosition
 	(*LogState)(nil),                  // 39: bulkmover.cluster.v1.LogState
 	(*GroupAddress)(nil),              // 40: bulkmover.cluster.v1.GroupAddress
-	(*OutgoingMove)(nil),              // 41: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),    // 42: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                   // 43: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),           // 44: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),               // 45: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                // 46: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                  // 47: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 48: bulkmover.cluster.v1.Transfer
-	(*messagepb.Mutation)(nil),        // 49: bulkmover.v1.Mutation
-	(*File)(nil),                      // 50: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 51: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 52: bulkmover.cluster.v1.SnapshotBound
+	(*GroupProgress)(nil),             // 41: bulkmover.cluster.v1.GroupProgress
+	(*OutgoingMove)(nil),              // 42: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 43: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 44: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),           // 45: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 46: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 47: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                  // 48: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 49: bulkmover.cluster.v1.Transfer
+	(*messagepb.Mutation)(nil),        // 50: bulkmover.v1.Mutation
+	(*File)(nil),                      // 51: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 52: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 53: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	35, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
@@ -3096,43 +3136,44 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	33, // 16: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
 	40, // 17: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
 	40, // 18: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
-	41, // 19: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	42, // 20: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	43, // 21: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	43, // 22: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	18, // 23: bulkmover.cluster.v1.WatchStoreRequest.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
-	35, // 24: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	44, // 25: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	45, // 26: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	46, // 27: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	20, // 28: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	18, // 29: bulkmover.cluster.v1.StoreReport.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
-	43, // 30: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
-	46, // 31: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
-	47, // 32: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 33: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 34: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	34, // 35: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 36: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	48, // 37: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 38: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 39: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	50, // 40: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	50, // 41: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	26, // 42: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 43: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	26, // 44: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	24, // 45: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	48, // 46: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 47: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	51, // 48: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	51, // 49: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	52, // 50: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	41, // 19: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	42, // 20: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	43, // 21: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	44, // 22: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	44, // 23: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	18, // 24: bulkmover.cluster.v1.WatchStoreRequest.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
+	35, // 25: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	45, // 26: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	46, // 27: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	47, // 28: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	20, // 29: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	18, // 30: bulkmover.cluster.v1.StoreReport.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
+	44, // 31: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
+	47, // 32: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
+	48, // 33: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	48, // 34: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	48, // 35: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	34, // 36: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 37: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	49, // 38: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	47, // 39: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	50, // 40: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	51, // 41: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	51, // 42: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	26, // 43: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 44: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	26, // 45: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	24, // 46: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	49, // 47: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	47, // 48: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	52, // 49: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	52, // 50: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	53, // 51: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
