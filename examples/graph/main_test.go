@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -16,6 +17,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func TestTraversalsAreCorrectDuringMove(t *testing.T) {
+	testslot.Acquire(t)
 	binary, err := localcluster.BuildBinary(t.Context(), t.TempDir())
 	requireNoError(t, err)
 	processes, err := localcluster.Start(t.Context(),

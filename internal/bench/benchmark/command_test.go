@@ -22,6 +22,7 @@ import (
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/testing/history"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 const tinyBenchArguments = "bench --seed 1 --size 4MB --other-size 200kB --warmup 0s --baseline 1s --after 1s " +
@@ -44,8 +45,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// getBinary also waits for a test slot for the processes that t starts.
 func getBinary(t *testing.T) string {
 	t.Helper()
+	testslot.Acquire(t)
 	binary, err := buildBinary()
 	if err != nil {
 		t.Fatal(err)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 const waitTimeout = 2 * time.Minute
@@ -106,11 +107,13 @@ type user struct {
 
 func useSharedCluster(t *testing.T) user {
 	t.Parallel()
+	testslot.Acquire(t)
 	return user{shared, t}
 }
 
 func startOwnCluster(t *testing.T, directory string, groupCount int) user {
 	t.Helper()
+	testslot.Acquire(t)
 	cluster, err := launchDev(directory, groupCount)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, cluster.stop()) })

@@ -15,11 +15,13 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 // startKillableCluster returns a cluster whose nodes the test stops itself. Group G has the nodes 3G+1 to 3G+3.
 func startKillableCluster(t *testing.T, groupCount int) (user, *localcluster.Cluster) {
 	t.Parallel()
+	testslot.Acquire(t)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Config{
 		Binary: binaryPath, Directory: t.TempDir(), GroupCount: groupCount,
 		NodeArguments: []string{"--election-timeout", "1s"},

@@ -14,6 +14,7 @@ import (
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 const (
@@ -93,6 +94,7 @@ type testCluster struct {
 // startCluster makes t parallel.
 func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 	t.Parallel()
+	testslot.Acquire(t)
 	config.Binary, config.Directory, config.GroupCount = binaryPath, t.TempDir(), max(config.GroupCount, 1)
 	cluster, err := localcluster.Start(t.Context(), config)
 	requireNoError(t, err)

@@ -12,11 +12,14 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 // selectFreeAddresses returns addresses whose gRPC and HTTP ports are free. They are below the
-// ephemeral range, and reserved, so no connection or other test takes one before its node starts.
+// ephemeral range, and reserved, so no connection or other test takes one before its node starts. It first
+// waits for a test slot for those nodes.
 func selectFreeAddresses(t *testing.T, count int) (addresses []string) {
+	testslot.Acquire(t)
 	for port := 10000 + rand.IntN(20000); len(addresses) < count; port++ {
 		var errs []error
 		for _, candidate := range []int{port, port + 1000} {

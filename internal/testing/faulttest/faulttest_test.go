@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 // TestMovesUnderRandomFaults is a short run of `bulkmover fault-test`, in which each fault fires once or more.
@@ -12,6 +13,7 @@ func TestMovesUnderRandomFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs 12 processes for more than a minute")
 	}
+	testslot.AcquireCount(t, 2)
 	binary, err := localcluster.BuildBinary(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)

@@ -29,6 +29,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 const (
@@ -37,17 +38,15 @@ const (
 	chunkBytes        = 64 << 10
 	logRetentionBytes = 2 << 20
 
-	maxConcurrentClusters = 6
-	pollInterval          = 20 * time.Millisecond
-	statusTimeout         = 2 * time.Second
-	logTailLineCount      = 25
+	pollInterval     = 20 * time.Millisecond
+	statusTimeout    = 2 * time.Second
+	logTailLineCount = 25
 )
 
 var (
 	stepTimeout = flag.Duration("step-timeout", 90*time.Second, "the longest wait for one condition or command")
 
-	binaryPath   string
-	clusterSlots = make(chan struct{}, maxConcurrentClusters)
+	binaryPath string
 )
 
 func TestMain(m *testing.M) {
@@ -63,6 +62,7 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
+	defer testslot.UseMemoryDirectory()()
 	m.Run()
 }
 
@@ -80,13 +80,13 @@ type testCluster struct {
 // startCluster makes t parallel. nodeArguments override the small chunk size and log retention.
 func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
 	t.Parallel()
+	testslot.Acquire(t) // The slot is then released after the directory is removed.
 	return startClusterIn(t, t.TempDir(), nodeArguments...)
 }
 
 // startClusterIn starts the cluster that directory holds, or a new one if it is empty.
 func startClusterIn(t *testing.T, directory string, nodeArguments ...string) *testCluster {
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	testslot.Acquire(t)
 	c := &testCluster{t: t}
 	var err error
 	c.Cluster, err = localcluster.Start(t.Context(), localcluster.Config{

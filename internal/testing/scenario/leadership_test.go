@@ -11,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 // requestLeader makes id the leader. Only a fault then replaces it, and no difference between the test's nodes does.
@@ -103,9 +104,10 @@ func TestLeaderWhoseReadsHangHandsOver(t *testing.T) {
 }
 
 // startClusterWithoutOtherDelays is for a test whose fault is a finite delay. The rule judges the ratio of two nodes'
-// delays, so it rightly ignores that fault if all nodes have a larger delay. The test therefore runs before the parallel
-// ones, and its group measures no steal time.
+// delays, so it rightly ignores that fault if all nodes have a larger delay. The test therefore runs alone,
+// and its group measures no steal time.
 func startClusterWithoutOtherDelays(t *testing.T) *testCluster {
+	testslot.RunAlone(t)
 	c := startClusterIn(t, t.TempDir())
 	c.setFaults(faultinject.Faults{HideStealTime: true}, listInitialMembers(sourceGroup)...)
 	return c

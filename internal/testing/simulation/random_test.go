@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
 var (
@@ -46,7 +47,7 @@ var expectedEvents = []string{
 func TestMain(m *testing.M) {
 	// Runs allocate fast and retain little, so the default setting spends a third of the time in GC.
 	debug.SetGCPercent(800)
-	m.Run()
+	testslot.RunPackage(m, 3)
 }
 
 func getTraceWriter() io.Writer {
