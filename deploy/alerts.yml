@@ -27,7 +27,11 @@ groups:
         annotations: {summary: "Group {{ $labels.group }} has no leader and serves no request."}
 
       - alert: BulkmoverFrequentElections
-        expr: max by (cluster_id, group) (bulkmover_raft_term) - max by (cluster_id, group) (bulkmover_raft_term offset 15m) > 10
+        # A start without a leader can raise the term to the Unix time in milliseconds. Beside such a step, only the
+        # number of changes between scrapes is known.
+        expr: >-
+          10 < max by (cluster_id, group) (bulkmover_raft_term) - max by (cluster_id, group) (bulkmover_raft_term offset 15m) < 100000
+          or max by (cluster_id, group) (changes(bulkmover_raft_term[15m])) > 10
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} had more than 10 elections in 15 minutes."}
 

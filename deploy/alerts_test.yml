@@ -20,6 +20,9 @@ tests:
       - {series: 'bulkmover_raft_is_leader{group="2", node="8"}', values: 0 1x5}
       - {series: 'bulkmover_raft_term{group="1", node="4"}', values: 1+1x20}
       - {series: 'bulkmover_raft_term{group="2", node="7"}', values: 50x10 53x10}
+      # Groups 3 and 4 reboot, and only group 4 then has frequent elections.
+      - {series: 'bulkmover_raft_term{group="3", node="10"}', values: 50x10 1800000000000x10}
+      - {series: 'bulkmover_raft_term{group="4", node="13"}', values: 50x6 1800000000000+1x14}
     alert_rule_test:
       - alertname: BulkmoverGroupHasNoLeader
         eval_time: 3m
@@ -31,6 +34,8 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, group: "1"}
             exp_annotations: {summary: Group 1 had more than 10 elections in 15 minutes.}
+          - exp_labels: {severity: warning, group: "4"}
+            exp_annotations: {summary: Group 4 had more than 10 elections in 15 minutes.}
 
   # Every node of group 1 stops after 2 minutes, and every control node after 10. Group 2 is only cut off from the control
   # group. Cluster b removes its group 3 after 2 minutes.

@@ -1,7 +1,6 @@
 package benchmark
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -56,7 +55,7 @@ type nodeSample struct {
 	sentBytes, receivedBytes               counter
 	cacheHitCount, cacheMissCount          counter
 	peakCacheBytes                         uint64
-	term                                   uint64
+	term, electionCount                    uint64
 	// Disk use has an arbitrary origin. peakDiskBytes is valid if hasDiskSample.
 	firstDiskBytes, peakDiskBytes int64
 	hasDiskSample                 bool
@@ -115,7 +114,7 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 			sample.cacheHitCount.update(float64(node.CacheHitCount))
 			sample.cacheMissCount.update(float64(node.CacheMissCount))
 			sample.peakCacheBytes = max(sample.peakCacheBytes, node.CacheBytes)
-			sample.term = max(sample.term, node.SyncedTerm)
+			sample.recordTerm(node.SyncedTerm)
 			diskBytes, isLocal := localDiskBytes[node.Id]
 			if !isLocal {
 				diskBytes = -int64(node.FreeDiskBytes)
@@ -223,7 +222,7 @@ func (u *usagePeriods) summarizeNodes(result *RunResult) []NodeResult {
 			NetworkSentBytes:     uint64(last.sentBytes.total - first.sentBytes.total),
 			NetworkReceivedBytes: uint64(last.receivedBytes.total - first.receivedBytes.total),
 			PeakCacheBytes:       last.peakCacheBytes,
-			ElectionCount:        last.term - cmp.Or(first.term, last.term),
+			ElectionCount:        last.electionCount - first.electionCount,
 			AddedCacheBytes:      last.peakCacheBytes - first.peakCacheBytes,
 			CacheHitRate:         Number(hitCount / (hitCount + missCount)),
 		}
@@ -260,4 +259,18 @@ func (u *usagePeriods) summarizeProcess(id uint64, storedBytes, logicalBytes flo
 		AddedCPUSecondsPerGB:      Number(addedCPU / logicalBytes * 1e9),
 		PeakRSSBytes:              uint64(peak), AddedRSSBytes: int64(peak - u.beforeMove.nodes[id].peakResidentBytes),
 	}
+}
+
+// recordTerm counts a rise of the term as elections. A step to the Unix time in milliseconds, which a start without a
+// leader can cause, counts as one.
+func (s *nodeSample) recordTerm(term uint64) {
+	const maxElectionsPerSample = 1000
+	switch {
+	case s.term == 0 || term <= s.term:
+	case term-s.term > maxElectionsPerSample:
+		s.electionCount++
+	default:
+		s.electionCount += term - s.term
+	}
+	s.term = max(s.term, term)
 }

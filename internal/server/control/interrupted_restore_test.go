@@ -52,7 +52,7 @@ func TestConcurrentAttemptsAcceptOneRestore(t *testing.T) {
 	c.groups[1].setLeader(0)
 	current := c.waitForSession().session.Load()
 	stopReports := c.reportOldDisk(current)
-	request := &bulkmoverpb.AcceptRestoreRequest{Group: 1, SequenceNumber: current.sequence.issueNumber()}
+	request := &bulkmoverpb.AcceptRestoreRequest{Group: 1, SequenceNumber: c.getSequenceNumber()}
 	results := make(chan error, 2)
 	for range cap(results) {
 		go func() {

@@ -15,6 +15,8 @@ import (
 const (
 	formatVersion = 1
 
+	// barrierKey never has a record.
+	barrierKey        = "barrier"
 	lastIDKey         = "last-id"
 	loadedTermKey     = "loaded-term"
 	groupChangesKey   = "group-changes"
@@ -36,6 +38,11 @@ type changeSet struct {
 	groupChanges []*clusterpb.GroupChange
 	// minSequenceNumbers changes session.minSequenceNumbers; 0 is a deletion.
 	minSequenceNumbers map[string]uint64
+	// reservation, unless it is zero, replaces that of replacedReservationTerm and deletes unreservedTerm.
+	reservation             sequenceReservation
+	replacedReservationTerm uint64
+	// unreservedTerm is only loaded. It is the latest term since the reservation whose leader ran an earlier release, or 0.
+	unreservedTerm uint64
 	// progress has records of the recorder, which stores most of them outside transactions.
 	progress map[uint64]*clusterpb.GroupProgress
 	// intent is the handle of the creation or drop that the change begins; nil if none.
@@ -60,7 +67,8 @@ func (c *changeSet) allocateID() uint64 {
 }
 
 func (c *changeSet) isEmpty() bool {
-	return len(c.groups)+len(c.entries)+len(c.moves)+len(c.groupChanges)+len(c.minSequenceNumbers) == 0
+	return len(c.groups)+len(c.entries)+len(c.moves)+len(c.groupChanges)+len(c.minSequenceNumbers) == 0 &&
+		c.reservation.limit == 0
 }
 
 // editGroup adds a copy of record to the change set and returns the copy.
@@ -89,6 +97,11 @@ func (c *changeSet) encodeMutations() ([]*bulkmoverpb.Mutation, error) {
 		records[groupChangesKey] = &clusterpb.ControlRecord{
 			Kind: &clusterpb.ControlRecord_GroupChanges{GroupChanges: &clusterpb.GroupChanges{Changes: c.groupChanges}},
 		}
+	}
+	if c.reservation.limit != 0 {
+		records[loadedTermKey], records[formatReservationKey(c.replacedReservationTerm)] = nil, nil
+		kind := &clusterpb.ControlRecord_MinSequenceNumber{MinSequenceNumber: c.reservation.limit}
+		records[formatReservationKey(c.reservation.term)] = &clusterpb.ControlRecord{Kind: kind}
 	}
 	for object, number := range c.minSequenceNumbers {
 		records[sequenceKeyPrefix+object] = nil
@@ -149,12 +162,16 @@ func (c *changeSet) decodeRecord(key, value []byte) error {
 	var expectedKey string
 	switch kind := record.Kind.(type) {
 	case *clusterpb.ControlRecord_LoadedTerm:
-		expectedKey = loadedTermKey
+		expectedKey, c.unreservedTerm = loadedTermKey, kind.LoadedTerm
 	case *clusterpb.ControlRecord_LastId:
 		expectedKey, c.lastID = lastIDKey, kind.LastId
 	case *clusterpb.ControlRecord_GroupChanges:
 		expectedKey, c.groupChanges = groupChangesKey, kind.GroupChanges.Changes
 	case *clusterpb.ControlRecord_MinSequenceNumber:
+		if term, isReservation := parseReservationTerm(string(key)); isReservation {
+			c.reservation = sequenceReservation{term: term, limit: kind.MinSequenceNumber}
+			return nil
+		}
 		object := strings.TrimPrefix(string(key), sequenceKeyPrefix)
 		expectedKey, c.minSequenceNumbers[object] = sequenceKeyPrefix+object, kind.MinSequenceNumber
 	case *clusterpb.ControlRecord_Group:

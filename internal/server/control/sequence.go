@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,46 +21,10 @@ const (
 	maxSequencedObjects = 1024
 	// evictedObjects is the key of session.minSequenceNumbers that stands for every object without one.
 	evictedObjects = ""
-	// sequenceStep leaves an unused number after each issued one, which records the refusal of its request.
-	sequenceStep = 2
-	// sequenceTermShift makes the numbers of a leader's term higher than those of every earlier term.
-	sequenceTermShift = 32
 )
 
 func formatNodeKey(id uint64) string        { return fmt.Sprintf("node/%d", id) }
 func formatLeaderKey(groupID uint64) string { return fmt.Sprintf("leader/%d", groupID) }
-
-// sequenceCounter issues sequence numbers without a write. It outlives a session, since a term can have several.
-type sequenceCounter struct {
-	mutex sync.Mutex
-	last  uint64
-}
-
-// raiseLast makes every later number higher than number, and returns the highest so far.
-func (c *sequenceCounter) raiseLast(number uint64) uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.last = max(c.last, number)
-	return c.last
-}
-
-func (c *sequenceCounter) issueNumber() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.last += sequenceStep
-	return c.last
-}
-
-// GetSequenceNumber returns a number that is higher than every one that any leader returned before the call.
-func (s *Service) GetSequenceNumber(
-	ctx context.Context, _ *bulkmoverpb.Empty,
-) (*bulkmoverpb.GetSequenceNumberResponse, error) {
-	current, err := s.getConfirmedSession(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &bulkmoverpb.GetSequenceNumberResponse{SequenceNumber: current.sequence.issueNumber()}, nil
-}
 
 type sequencedRequest interface {
 	proto.Message
@@ -110,7 +73,10 @@ func (a *orderedAction) isRepeated() bool { return a.minSequenceNumbers[a.object
 func (a *orderedAction) commitChanges(build func(changes *changeSet) error) error {
 	err := a.runTransaction(func(changes *changeSet) error {
 		if a.sequenceNumber == 0 {
-			a.sequenceNumber = a.sequence.issueNumber()
+			var err error
+			if a.sequenceNumber, err = a.issueSequenceNumber(changes); err != nil {
+				return err
+			}
 		}
 		switch minNumber := a.getMinSequenceNumber(); {
 		case minNumber == a.sequenceNumber+1:
@@ -166,9 +132,9 @@ func (a *orderedAction) setMinSequenceNumber(changes *changeSet, number uint64) 
 }
 
 // applySequenceNumbers requires mutex.
-func (s *session) applySequenceNumbers(numbers map[string]uint64) {
-	for object, number := range numbers {
-		s.sequence.raiseLast(number)
+func (s *session) applySequenceNumbers(changes *changeSet) {
+	s.reservation = cmp.Or(changes.reservation, s.reservation)
+	for object, number := range changes.minSequenceNumbers {
 		if s.minSequenceNumbers[object] = number; number == 0 {
 			delete(s.minSequenceNumbers, object)
 		}

@@ -95,8 +95,7 @@ type Service struct {
 
 	config Config
 	// session is the latest session, which may have ended; nil before the first.
-	session  atomic.Pointer[session]
-	sequence sequenceCounter
+	session atomic.Pointer[session]
 	// unresolvedWriteTerm is the term of a failed write that may still apply; 0 once a later write has succeeded.
 	unresolvedWriteTerm atomic.Uint64
 }
@@ -125,8 +124,7 @@ func (s *Service) Run(ctx context.Context) {
 
 func (s *Service) runSession(ctx context.Context, term uint64) {
 	current := newSession(ctx, s.config, term)
-	current.sequence, current.unresolvedWriteTerm = &s.sequence, &s.unresolvedWriteTerm
-	s.sequence.raiseLast(term << sequenceTermShift)
+	current.unresolvedWriteTerm = &s.unresolvedWriteTerm
 	defer current.close()
 	current.workers.Go(current.watchLeadership)
 	if err := current.loadRecords(); err != nil {

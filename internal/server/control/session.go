@@ -26,7 +26,7 @@ type session struct {
 	// loadTime, recorder and sequence are set before the session serves a call.
 	loadTime time.Time
 	recorder *progressRecorder
-	sequence *sequenceCounter
+	sequence sequenceCounter
 	// unresolvedWriteTerm is the Service's. It is set before the load.
 	unresolvedWriteTerm *atomic.Uint64
 	// announcementDeadline ends the announcementPeriod; zero if the loaded records need none.
@@ -59,6 +59,8 @@ type session struct {
 	groupChanges []*clusterpb.GroupChange
 	// minSequenceNumbers has, by object, the lowest sequence number of a request that may change it.
 	minSequenceNumbers map[string]uint64
+	// reservation is durable, and covers every sequence number that has been used.
+	reservation sequenceReservation
 	// trackers has an element for each move for which needsTracker holds.
 	trackers map[uint64]*moveTracker
 	// intents has an element for each unfinished creation or drop, by operation ID.
@@ -119,13 +121,7 @@ func (s *session) watchLeadership() {
 // writeBarrier must precede the load. A write that failed earlier in this term may still be in the log, uncommitted,
 // where Load would not see it. The barrier commits after it. Without such a write, full disks do not prevent the load.
 func (s *session) writeBarrier() error {
-	barrier, err := encodeRecords(map[string]*clusterpb.ControlRecord{
-		loadedTermKey: {Kind: &clusterpb.ControlRecord_LoadedTerm{LoadedTerm: s.term}},
-	})
-	if err != nil {
-		return err
-	}
-	err = s.writeMutations(barrier)
+	err := s.writeMutations([]*bulkmoverpb.Mutation{{Key: []byte(barrierKey), Delete: true}})
 	if getReason(err) == bulkmoverpb.Refusal_REASON_OVERLOADED && s.unresolvedWriteTerm.Load() != s.term {
 		// The load's own transaction can be refused too, so this limits the rate of loads.
 		return notify.Sleep(s.ctx, retryInterval)
@@ -154,6 +150,7 @@ func (s *session) loadRecords() error {
 	}
 	records.groups[controlGroupID] = s.getControlRecord()
 	s.loadTime, s.recorder = time.Now(), newProgressRecorder(records.progress)
+	s.sequence.raiseLast(computeSequenceStart(records, s.term))
 	s.hasPredecessor = records.lastID > 0
 	s.workers.Go(s.runProgressSaves)
 	s.applyChanges(records)
@@ -236,7 +233,7 @@ func (s *session) applyChanges(changes *changeSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastID = changes.lastID
-	s.applySequenceNumbers(changes.minSequenceNumbers)
+	s.applySequenceNumbers(changes)
 	if changes.groupChanges != nil {
 		s.groupChanges = changes.groupChanges
 	}
