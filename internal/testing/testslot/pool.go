@@ -15,8 +15,9 @@ import (
 
 const (
 	coresPerSlot = 2
-	minSlotCount = 2
-	pollInterval = 20 * time.Millisecond
+	// A small machine gets one slot for each core, up to this count, as go test's -parallel would.
+	smallSlotCount = 4
+	pollInterval   = 20 * time.Millisecond
 )
 
 // pool is one process's view of a directory of lock files. A holder of slots has a shared lock on "machine" and an
@@ -32,10 +33,11 @@ type pool struct {
 func newMachinePool() *pool {
 	status, _ := os.ReadFile("/proc/self/status") // Without it, all processes share one pool.
 	affinity := regexp.MustCompile(`Cpus_allowed_list:.*`).Find(status)
+	coreCount := runtime.GOMAXPROCS(0)
 	return &pool{
 		// The path ignores TMPDIR, which can differ between the processes.
 		directory: fmt.Sprintf("/tmp/bulkmover-test-slots-%d-%08x", os.Getuid(), crc32.ChecksumIEEE(affinity)),
-		slotCount: max(minSlotCount, runtime.GOMAXPROCS(0)/coresPerSlot),
+		slotCount: max(min(coreCount, smallSlotCount), coreCount/coresPerSlot),
 	}
 }
 
