@@ -474,7 +474,9 @@ type StoreState struct {
 	// Whether the records were found to differ from the summary. The store then serves nothing, and is replaced.
 	HasWrongRecords bool `protobuf:"varint,13,opt,name=has_wrong_records,json=hasWrongRecords,proto3" json:"has_wrong_records,omitempty"`
 	// Whether another replica had another digest, and no majority has confirmed this one since.
-	IsDisputed    bool `protobuf:"varint,14,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	IsDisputed bool `protobuf:"varint,14,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	// Present while the scrub recomputes the digest in several steps. It differs between replicas.
+	RecordCheck   *RecordCheck `protobuf:"bytes,100,opt,name=record_check,json=recordCheck,proto3" json:"record_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,105 @@ func (x *StoreState) GetIsDisputed() bool {
 	return false
 }
 
+func (x *StoreState) GetRecordCheck() *RecordCheck {
+	if x != nil {
+		return x.RecordCheck
+	}
+	return nil
+}
+
+// RecordCheck is the progress of a scan of all records that holds no snapshot between its steps.
+//
+// Invariant: each write updates the sum that covers its key, as it updates the store's summary. If the records match
+// that summary, checked is therefore the summary of the present records below checked_end.
+type RecordCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The applied index at which the scrub's pass began.
+	PassStartIndex uint64   `protobuf:"varint,1,opt,name=pass_start_index,json=passStartIndex,proto3" json:"pass_start_index,omitempty"`
+	CheckedEnd     []byte   `protobuf:"bytes,2,opt,name=checked_end,json=checkedEnd,proto3" json:"checked_end,omitempty"`
+	Checked        *Summary `protobuf:"bytes,3,opt,name=checked,proto3" json:"checked,omitempty"`
+	// The running step scans [checked_end, step_end) at one snapshot. step_end is empty between steps.
+	StepEnd []byte `protobuf:"bytes,4,opt,name=step_end,json=stepEnd,proto3" json:"step_end,omitempty"`
+	// The change that writes have made to the summary of that range since the snapshot, in modular arithmetic.
+	StepChange *Summary `protobuf:"bytes,5,opt,name=step_change,json=stepChange,proto3" json:"step_change,omitempty"`
+	// Whether this message is omitted from the stored state, as before cluster version 5.
+	IsVolatile    bool `protobuf:"varint,6,opt,name=is_volatile,json=isVolatile,proto3" json:"is_volatile,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCheck) Reset() {
+	*x = RecordCheck{}
+	mi := &file_clusterpb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCheck) ProtoMessage() {}
+
+func (x *RecordCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCheck.ProtoReflect.Descriptor instead.
+func (*RecordCheck) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordCheck) GetPassStartIndex() uint64 {
+	if x != nil {
+		return x.PassStartIndex
+	}
+	return 0
+}
+
+func (x *RecordCheck) GetCheckedEnd() []byte {
+	if x != nil {
+		return x.CheckedEnd
+	}
+	return nil
+}
+
+func (x *RecordCheck) GetChecked() *Summary {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
+func (x *RecordCheck) GetStepEnd() []byte {
+	if x != nil {
+		return x.StepEnd
+	}
+	return nil
+}
+
+func (x *RecordCheck) GetStepChange() *Summary {
+	if x != nil {
+		return x.StepChange
+	}
+	return nil
+}
+
+func (x *RecordCheck) GetIsVolatile() bool {
+	if x != nil {
+		return x.IsVolatile
+	}
+	return false
+}
+
 // File identifies an SSTable by its XXH3-128 checksum.
 type File struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -621,7 +722,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +734,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +747,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *File) GetChecksumHigh() uint64 {
@@ -697,7 +798,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +810,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +823,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetRange() *KeyRange {
@@ -778,7 +879,7 @@ type SnapshotBoundLimit struct {
 
 func (x *SnapshotBoundLimit) Reset() {
 	*x = SnapshotBoundLimit{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +891,7 @@ func (x *SnapshotBoundLimit) String() string {
 func (*SnapshotBoundLimit) ProtoMessage() {}
 
 func (x *SnapshotBoundLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +904,7 @@ func (x *SnapshotBoundLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBoundLimit.ProtoReflect.Descriptor instead.
 func (*SnapshotBoundLimit) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotBoundLimit) GetMaxBytes() uint64 {
@@ -845,7 +946,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +958,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +971,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeBatch) GetFrom() uint64 {
@@ -947,7 +1048,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1060,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1073,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Transfer) GetChunks() []*Chunk {
@@ -1012,7 +1113,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1125,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1138,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Write) GetPartition() string {
@@ -1100,7 +1201,7 @@ type Write_Condition struct {
 
 func (x *Write_Condition) Reset() {
 	*x = Write_Condition{}
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1213,7 @@ func (x *Write_Condition) String() string {
 func (*Write_Condition) ProtoMessage() {}
 
 func (x *Write_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1226,7 @@ func (x *Write_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write_Condition.ProtoReflect.Descriptor instead.
 func (*Write_Condition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Write_Condition) GetKey() []byte {
@@ -1185,7 +1286,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcb\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x91\x06\n" +
 	"\n" +
 	"StoreState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
@@ -1203,7 +1304,18 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x14pending_rescan_count\x18\f \x01(\x04R\x12pendingRescanCount\x12*\n" +
 	"\x11has_wrong_records\x18\r \x01(\bR\x0fhasWrongRecords\x12\x1f\n" +
 	"\vis_disputed\x18\x0e \x01(\bR\n" +
-	"isDisputed\"\x83\x01\n" +
+	"isDisputed\x12D\n" +
+	"\frecord_check\x18d \x01(\v2!.bulkmover.cluster.v1.RecordCheckR\vrecordCheck\"\x8d\x02\n" +
+	"\vRecordCheck\x12(\n" +
+	"\x10pass_start_index\x18\x01 \x01(\x04R\x0epassStartIndex\x12\x1f\n" +
+	"\vchecked_end\x18\x02 \x01(\fR\n" +
+	"checkedEnd\x127\n" +
+	"\achecked\x18\x03 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\achecked\x12\x19\n" +
+	"\bstep_end\x18\x04 \x01(\fR\astepEnd\x12>\n" +
+	"\vstep_change\x18\x05 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\n" +
+	"stepChange\x12\x1f\n" +
+	"\vis_volatile\x18\x06 \x01(\bR\n" +
+	"isVolatile\"\x83\x01\n" +
 	"\x04File\x12#\n" +
 	"\rchecksum_high\x18\x01 \x01(\x06R\fchecksumHigh\x12!\n" +
 	"\fchecksum_low\x18\x02 \x01(\x06R\vchecksumLow\x12\x12\n" +
@@ -1258,7 +1370,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 	return file_clusterpb_store_proto_rawDescData
 }
 
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_clusterpb_store_proto_goTypes = []any{
 	(*KeyRange)(nil),           // 0: bulkmover.cluster.v1.KeyRange
 	(*Summary)(nil),            // 1: bulkmover.cluster.v1.Summary
@@ -1267,15 +1379,16 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*SnapshotBound)(nil),      // 4: bulkmover.cluster.v1.SnapshotBound
 	(*LogPosition)(nil),        // 5: bulkmover.cluster.v1.LogPosition
 	(*StoreState)(nil),         // 6: bulkmover.cluster.v1.StoreState
-	(*File)(nil),               // 7: bulkmover.cluster.v1.File
-	(*Chunk)(nil),              // 8: bulkmover.cluster.v1.Chunk
-	(*SnapshotBoundLimit)(nil), // 9: bulkmover.cluster.v1.SnapshotBoundLimit
-	(*ChangeBatch)(nil),        // 10: bulkmover.cluster.v1.ChangeBatch
-	(*Transfer)(nil),           // 11: bulkmover.cluster.v1.Transfer
-	(*Write)(nil),              // 12: bulkmover.cluster.v1.Write
-	(*Write_Condition)(nil),    // 13: bulkmover.cluster.v1.Write.Condition
-	(*messagepb.Mutation)(nil), // 14: bulkmover.v1.Mutation
-	(*messagepb.WriteID)(nil),  // 15: bulkmover.v1.WriteID
+	(*RecordCheck)(nil),        // 7: bulkmover.cluster.v1.RecordCheck
+	(*File)(nil),               // 8: bulkmover.cluster.v1.File
+	(*Chunk)(nil),              // 9: bulkmover.cluster.v1.Chunk
+	(*SnapshotBoundLimit)(nil), // 10: bulkmover.cluster.v1.SnapshotBoundLimit
+	(*ChangeBatch)(nil),        // 11: bulkmover.cluster.v1.ChangeBatch
+	(*Transfer)(nil),           // 12: bulkmover.cluster.v1.Transfer
+	(*Write)(nil),              // 13: bulkmover.cluster.v1.Write
+	(*Write_Condition)(nil),    // 14: bulkmover.cluster.v1.Write.Condition
+	(*messagepb.Mutation)(nil), // 15: bulkmover.v1.Mutation
+	(*messagepb.WriteID)(nil),  // 16: bulkmover.v1.WriteID
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	2,  // 0: bulkmover.cluster.v1.Summary.results:type_name -> bulkmover.cluster.v1.ResultTable
@@ -1286,23 +1399,26 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 5: bulkmover.cluster.v1.StoreState.move:type_name -> bulkmover.cluster.v1.Checkpoint
 	3,  // 6: bulkmover.cluster.v1.StoreState.repair:type_name -> bulkmover.cluster.v1.Checkpoint
 	5,  // 7: bulkmover.cluster.v1.StoreState.history:type_name -> bulkmover.cluster.v1.LogPosition
-	0,  // 8: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
-	1,  // 9: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
-	7,  // 10: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
-	9,  // 11: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
-	1,  // 12: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
-	7,  // 13: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
-	4,  // 14: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	8,  // 15: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
-	10, // 16: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
-	14, // 17: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
-	13, // 18: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
-	15, // 19: bulkmover.cluster.v1.Write.id:type_name -> bulkmover.v1.WriteID
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 8: bulkmover.cluster.v1.StoreState.record_check:type_name -> bulkmover.cluster.v1.RecordCheck
+	1,  // 9: bulkmover.cluster.v1.RecordCheck.checked:type_name -> bulkmover.cluster.v1.Summary
+	1,  // 10: bulkmover.cluster.v1.RecordCheck.step_change:type_name -> bulkmover.cluster.v1.Summary
+	0,  // 11: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
+	1,  // 12: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
+	8,  // 13: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
+	10, // 14: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
+	1,  // 15: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
+	8,  // 16: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
+	4,  // 17: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	9,  // 18: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
+	11, // 19: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
+	15, // 20: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
+	14, // 21: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
+	16, // 22: bulkmover.cluster.v1.Write.id:type_name -> bulkmover.v1.WriteID
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -1316,7 +1432,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,7 +23,7 @@ var (
 	ErrDigestMismatch = errors.New("record digest differs from the peer's")
 )
 
-// CopyState returns a state whose scalar fields and summary may be modified. Its coverage, history and
+// CopyState returns a state whose scalar fields, summary and record check may be modified. Its coverage, history and
 // checkpoints are shared with state, so they may only be replaced.
 func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 	summary := &clusterpb.Summary{Version: state.Summary.Version}
@@ -52,7 +52,24 @@ func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 		PendingRescanCount:      state.PendingRescanCount,
 		HasWrongRecords:         state.HasWrongRecords,
 		IsDisputed:              state.IsDisputed,
+		RecordCheck:             copyRecordCheck(state),
 	}
+}
+
+// copyRecordCheck returns nil while a rescan is pending. The events that request one replace records without reading
+// the previous ones, which invalidates the sums.
+func copyRecordCheck(state *clusterpb.StoreState) *clusterpb.RecordCheck {
+	check := state.RecordCheck
+	if check == nil || state.PendingRescanCount > 0 {
+		return nil
+	}
+	copied := &clusterpb.RecordCheck{
+		PassStartIndex: check.PassStartIndex, CheckedEnd: check.CheckedEnd, Checked: &clusterpb.Summary{},
+		StepEnd: check.StepEnd, StepChange: &clusterpb.Summary{}, IsVolatile: check.IsVolatile,
+	}
+	copied.Checked.Add(check.Checked)
+	copied.StepChange.Add(check.StepChange)
+	return copied
 }
 
 // CheckNextIndex returns an error unless a store in state may apply the log entry at index.

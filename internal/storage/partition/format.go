@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // formatVersion identifies the key layout, the change record encoding and the table format.
@@ -81,6 +82,14 @@ func readStoredState(database *pebble.DB) (_ *clusterpb.StoreState, decodeErr er
 		err = newDamagedStoreError(err)
 	}
 	return state, cmp.Or(err, decodeErr)
+}
+
+func encodeState(state *clusterpb.StoreState) ([]byte, error) {
+	if state.RecordCheck.GetIsVolatile() {
+		state = storemachine.CopyState(state)
+		state.RecordCheck = nil
+	}
+	return proto.Marshal(state)
 }
 
 func decodeState(encoded []byte) (*clusterpb.StoreState, error) {

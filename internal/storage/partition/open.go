@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 )
 
 const manifestPrefix = "MANIFEST-"
@@ -29,6 +30,8 @@ func newStore(engine *Engine, directory string) *Store {
 		logger:      engine.logger.With("store", directory),
 		deferral:    compactionDeferral{deferralPolicy: &engine.deferralPolicy},
 		flushErrors: make(chan error, 1),
+
+		writeCheckWorkers: semaphore.NewWeighted(maxPrefetchWorkers),
 	}
 	s.isReleased = sync.NewCond(&s.mutex)
 	s.sweep.ctx, s.sweep.cancel = context.WithCancel(context.Background())

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -60,6 +61,9 @@ type recordReader func(records []*trackedRecord) (costBytes int, _ error)
 func (s *Store) prefetchRecords(records []trackedRecord, read recordReader, isComplete bool) error {
 	candidates := s.loadFilter.listCandidates(records)
 	costBytes, err := read(candidates)
+	if errors.Is(s.classifyError(err), ErrRangeDamaged) {
+		return s.readRecordsBesideDamage(candidates)
+	}
 	if err != nil {
 		return err
 	}
@@ -172,7 +176,7 @@ func (r *trackedRecord) setStoredValue(hasher *digest.Hasher, value []byte) {
 	}
 }
 
-// readRecords reads sorted records. It needs no snapshot, because its caller is the only mutator.
+// readRecords reads sorted records. It needs no snapshot: only the mutator uses the result.
 //
 // A point read is best for a key that exists, because it stops at the first level that has it. For an absent key it
 // opens a table in every level, and reads a block of the bottom one. An iterator keeps its tables open, and also uses

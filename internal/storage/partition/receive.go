@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -281,7 +280,7 @@ func (s *Store) checkChunkFile(path string, chunk *clusterpb.Chunk) error {
 }
 
 func (s *Store) writeStateTable(path string, state *clusterpb.StoreState) error {
-	encoded, err := proto.Marshal(state)
+	encoded, err := encodeState(state)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
@@ -22,7 +22,7 @@ type Store struct {
 	// isReadOnly is true for a superseded store, which only exports.
 	isReadOnly bool
 
-	// state is immutable, and equals the stored state while sequence is even.
+	// state is immutable, and equals the stored state while sequence is even, apart from a volatile RecordCheck.
 	state atomic.Pointer[clusterpb.StoreState]
 	// sequence is incremented before and after each atomic update of the database.
 	sequence       atomic.Uint64
@@ -41,6 +41,8 @@ type Store struct {
 	cachedResults  cachedResults
 
 	changeReadWorkers changeReadWorkers
+	// writeCheckWorkers bounds the concurrent reads of CheckWriteInputs, each of which holds a block.
+	writeCheckWorkers *semaphore.Weighted
 	// rejectedTables has, by path, why the open found that a file is not the manifest's table. No read uses such a file.
 	rejectedTables map[string]error
 	// obsoleteBlocks is nil until CheckDamageIsObsolete has succeeded.
@@ -185,7 +187,7 @@ func (s *Store) commitBatch(batch *pebble.Batch, state *clusterpb.StoreState) er
 	if err := s.trimChangeIndex(batch, state); err != nil {
 		return err
 	}
-	encoded, err := proto.Marshal(state)
+	encoded, err := encodeState(state)
 	if err != nil {
 		return err
 	}
