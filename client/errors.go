@@ -37,6 +37,8 @@ func newCallError(err error, mayHaveApplied bool, cause error) *callError {
 	switch {
 	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND:
 		result.class = ErrNotFound
+	case refusal.GetSnapshotLost():
+		result.class = ErrSnapshotLost
 	case refusal != nil && !refusal.IsRetryable():
 		result.class = ErrInvalid
 	case mayHaveApplied:

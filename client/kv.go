@@ -62,12 +62,18 @@ func (c *Client) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*b
 
 // ScanAll iterates over the records that request selects, in key order. request.Limit, unless 0,
 // bounds their total number. Each page is one linearizable read, fetched while the previous one is
-// consumed; the whole scan is not a snapshot. An error is the last item.
+// consumed; only Snapshot.ScanAll reads them all at one version. An error is the last item.
 func (c *Client) ScanAll(ctx context.Context, request *bulkmoverpb.ScanRequest) iter.Seq2[*bulkmoverpb.Record, error] {
+	return scanAllPages(ctx, c.Scan, request)
+}
+
+type scanFunction func(context.Context, *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error)
+
+func scanAllPages(ctx context.Context, scan scanFunction, request *bulkmoverpb.ScanRequest) iter.Seq2[*bulkmoverpb.Record, error] {
 	return func(yield func(*bulkmoverpb.Record, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		for pending := c.prefetchPage(ctx, request); pending != nil; {
+		for pending := prefetchPage(ctx, scan, request); pending != nil; {
 			page := <-pending
 			if page.err != nil {
 				yield(nil, page.err)
@@ -75,7 +81,7 @@ func (c *Client) ScanAll(ctx context.Context, request *bulkmoverpb.ScanRequest) 
 			}
 			pending = nil
 			if next := page.getNextRequest(); next != nil {
-				pending = c.prefetchPage(ctx, next)
+				pending = prefetchPage(ctx, scan, next)
 			}
 			for _, record := range page.response.Records {
 				if !yield(record, nil) {
@@ -92,10 +98,10 @@ type scanPage struct {
 	err      error
 }
 
-func (c *Client) prefetchPage(ctx context.Context, request *bulkmoverpb.ScanRequest) <-chan scanPage {
+func prefetchPage(ctx context.Context, scan scanFunction, request *bulkmoverpb.ScanRequest) <-chan scanPage {
 	pending := make(chan scanPage, 1)
 	go func() {
-		response, err := c.Scan(ctx, request)
+		response, err := scan(ctx, request)
 		pending <- scanPage{request: request, response: response, err: err}
 	}()
 	return pending

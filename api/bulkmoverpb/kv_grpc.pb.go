@@ -28,6 +28,10 @@ const (
 	KV_AdvanceFence_FullMethodName     = "/bulkmover.v1.KV/AdvanceFence"
 	KV_GetWritePosition_FullMethodName = "/bulkmover.v1.KV/GetWritePosition"
 	KV_Scan_FullMethodName             = "/bulkmover.v1.KV/Scan"
+	KV_OpenSnapshot_FullMethodName     = "/bulkmover.v1.KV/OpenSnapshot"
+	KV_ScanSnapshot_FullMethodName     = "/bulkmover.v1.KV/ScanSnapshot"
+	KV_RenewSnapshot_FullMethodName    = "/bulkmover.v1.KV/RenewSnapshot"
+	KV_ReleaseSnapshot_FullMethodName  = "/bulkmover.v1.KV/ReleaseSnapshot"
 	KV_Multiplex_FullMethodName        = "/bulkmover.v1.KV/Multiplex"
 )
 
@@ -35,7 +39,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// KV reads and writes the records of one partition. Every call is linearizable.
+// KV reads and writes the records of one partition. Every call is linearizable, and a snapshot is one read.
 //
 // A failed attempt of a write did not and will not apply if its status has a Refusal detail.
 // Without that detail its outcome is unknown. A write that has a WriteID may then be sent again.
@@ -54,6 +58,16 @@ type KVClient interface {
 	GetWritePosition(ctx context.Context, in *GetWritePositionRequest, opts ...grpc.CallOption) (*GetWritePositionResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// OpenSnapshot is one read of a whole partition, whose records ScanSnapshot then returns. One replica holds the
+	// snapshot under a lease. Any node accepts the three calls below, and forwards them to that replica.
+	OpenSnapshot(ctx context.Context, in *OpenSnapshotRequest, opts ...grpc.CallOption) (*OpenSnapshotResponse, error)
+	// ScanSnapshot is Scan at a snapshot, and renews its lease. Calls may run concurrently. Once the snapshot has ended,
+	// they are refused with snapshot_lost, and never return another version.
+	ScanSnapshot(ctx context.Context, in *ScanSnapshotRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// RenewSnapshot restarts a snapshot's lease.
+	RenewSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotResponse, error)
+	// ReleaseSnapshot ends a snapshot. It succeeds if that has ended already.
+	ReleaseSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotResponse, error)
 	// Multiplex carries many small calls on one stream, for a fraction of the CPU time of unary calls.
 	// The node sends its headers when it accepts the stream. Calls run concurrently, are answered in
 	// any order, and are never forwarded. If the stream ends, the outcome of each unanswered call is
@@ -159,6 +173,46 @@ func (c *kVClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *kVClient) OpenSnapshot(ctx context.Context, in *OpenSnapshotRequest, opts ...grpc.CallOption) (*OpenSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OpenSnapshotResponse)
+	err := c.cc.Invoke(ctx, KV_OpenSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) ScanSnapshot(ctx context.Context, in *ScanSnapshotRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanResponse)
+	err := c.cc.Invoke(ctx, KV_ScanSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) RenewSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SnapshotResponse)
+	err := c.cc.Invoke(ctx, KV_RenewSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) ReleaseSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*SnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SnapshotResponse)
+	err := c.cc.Invoke(ctx, KV_ReleaseSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) Multiplex(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, ResultBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[0], KV_Multiplex_FullMethodName, cOpts...)
@@ -176,7 +230,7 @@ type KV_MultiplexClient = grpc.BidiStreamingClient[CallBatch, ResultBatch]
 // All implementations must embed UnimplementedKVServer
 // for forward compatibility.
 //
-// KV reads and writes the records of one partition. Every call is linearizable.
+// KV reads and writes the records of one partition. Every call is linearizable, and a snapshot is one read.
 //
 // A failed attempt of a write did not and will not apply if its status has a Refusal detail.
 // Without that detail its outcome is unknown. A write that has a WriteID may then be sent again.
@@ -195,6 +249,16 @@ type KVServer interface {
 	GetWritePosition(context.Context, *GetWritePositionRequest) (*GetWritePositionResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// OpenSnapshot is one read of a whole partition, whose records ScanSnapshot then returns. One replica holds the
+	// snapshot under a lease. Any node accepts the three calls below, and forwards them to that replica.
+	OpenSnapshot(context.Context, *OpenSnapshotRequest) (*OpenSnapshotResponse, error)
+	// ScanSnapshot is Scan at a snapshot, and renews its lease. Calls may run concurrently. Once the snapshot has ended,
+	// they are refused with snapshot_lost, and never return another version.
+	ScanSnapshot(context.Context, *ScanSnapshotRequest) (*ScanResponse, error)
+	// RenewSnapshot restarts a snapshot's lease.
+	RenewSnapshot(context.Context, *SnapshotRequest) (*SnapshotResponse, error)
+	// ReleaseSnapshot ends a snapshot. It succeeds if that has ended already.
+	ReleaseSnapshot(context.Context, *SnapshotRequest) (*SnapshotResponse, error)
 	// Multiplex carries many small calls on one stream, for a fraction of the CPU time of unary calls.
 	// The node sends its headers when it accepts the stream. Calls run concurrently, are answered in
 	// any order, and are never forwarded. If the stream ends, the outcome of each unanswered call is
@@ -236,6 +300,18 @@ func (UnimplementedKVServer) GetWritePosition(context.Context, *GetWritePosition
 }
 func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedKVServer) OpenSnapshot(context.Context, *OpenSnapshotRequest) (*OpenSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OpenSnapshot not implemented")
+}
+func (UnimplementedKVServer) ScanSnapshot(context.Context, *ScanSnapshotRequest) (*ScanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScanSnapshot not implemented")
+}
+func (UnimplementedKVServer) RenewSnapshot(context.Context, *SnapshotRequest) (*SnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewSnapshot not implemented")
+}
+func (UnimplementedKVServer) ReleaseSnapshot(context.Context, *SnapshotRequest) (*SnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseSnapshot not implemented")
 }
 func (UnimplementedKVServer) Multiplex(grpc.BidiStreamingServer[CallBatch, ResultBatch]) error {
 	return status.Error(codes.Unimplemented, "method Multiplex not implemented")
@@ -423,6 +499,78 @@ func _KV_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_OpenSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OpenSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).OpenSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_OpenSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).OpenSnapshot(ctx, req.(*OpenSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_ScanSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).ScanSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_ScanSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).ScanSnapshot(ctx, req.(*ScanSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_RenewSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).RenewSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_RenewSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).RenewSnapshot(ctx, req.(*SnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_ReleaseSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).ReleaseSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_ReleaseSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).ReleaseSnapshot(ctx, req.(*SnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_Multiplex_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(KVServer).Multiplex(&grpc.GenericServerStream[CallBatch, ResultBatch]{ServerStream: stream})
 }
@@ -472,6 +620,22 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scan",
 			Handler:    _KV_Scan_Handler,
+		},
+		{
+			MethodName: "OpenSnapshot",
+			Handler:    _KV_OpenSnapshot_Handler,
+		},
+		{
+			MethodName: "ScanSnapshot",
+			Handler:    _KV_ScanSnapshot_Handler,
+		},
+		{
+			MethodName: "RenewSnapshot",
+			Handler:    _KV_RenewSnapshot_Handler,
+		},
+		{
+			MethodName: "ReleaseSnapshot",
+			Handler:    _KV_ReleaseSnapshot_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

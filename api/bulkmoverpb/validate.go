@@ -1,6 +1,10 @@
 package bulkmoverpb
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // ValidateRequest checks the limits of request. It returns the partition that a KV request is
 // routed by, and an empty name for a request to the control group.
@@ -12,6 +16,13 @@ func ValidateRequest(request any) (partition string, err error) {
 		partition, err = request.GetPartition(), validateKeys(request.GetKeys())
 	case *ScanRequest:
 		partition, err = request.GetPartition(), validateScanBounds(request)
+	case *OpenSnapshotRequest:
+		partition, err = request.GetPartition(), validateSnapshotLease(request.GetLeaseMs())
+	case *ScanSnapshotRequest:
+		partition = request.GetScan().GetPartition()
+		err = cmp.Or(validateSnapshotToken(request.GetSnapshotToken()), validateScanBounds(request.GetScan()))
+	case *SnapshotRequest:
+		partition, err = request.GetPartition(), validateSnapshotToken(request.GetSnapshotToken())
 	case *PutRequest:
 		partition, err = request.GetPartition(), ValidateRecord(request.GetKey(), request.GetValue())
 	case *DeleteRequest:

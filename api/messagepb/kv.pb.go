@@ -85,7 +85,7 @@ func (x CallBatch_Call_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CallBatch_Call_Method.Descriptor instead.
 func (CallBatch_Call_Method) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19, 0, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24, 0, 0}
 }
 
 type Refusal_Reason int32
@@ -164,7 +164,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Record struct {
@@ -1284,6 +1284,270 @@ func (x *ScanResponse) GetVersion() uint64 {
 	return 0
 }
 
+type OpenSnapshotRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// How long the snapshot outlives its latest call: from 1,000 to 600,000, or 0 for 30,000.
+	LeaseMs       uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSnapshotRequest) Reset() {
+	*x = OpenSnapshotRequest{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSnapshotRequest) ProtoMessage() {}
+
+func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *OpenSnapshotRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *OpenSnapshotRequest) GetLeaseMs() uint32 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
+type OpenSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An opaque value. It is valid for this partition, and for callers with the same role.
+	SnapshotToken []byte `protobuf:"bytes,1,opt,name=snapshot_token,json=snapshotToken,proto3" json:"snapshot_token,omitempty"`
+	// The partition's version in the snapshot.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	LeaseMs uint32 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// The node that serves the snapshot's calls without forwarding them.
+	NodeAddress   string `protobuf:"bytes,4,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSnapshotResponse) Reset() {
+	*x = OpenSnapshotResponse{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSnapshotResponse) ProtoMessage() {}
+
+func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OpenSnapshotResponse) GetSnapshotToken() []byte {
+	if x != nil {
+		return x.SnapshotToken
+	}
+	return nil
+}
+
+func (x *OpenSnapshotResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *OpenSnapshotResponse) GetLeaseMs() uint32 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
+func (x *OpenSnapshotResponse) GetNodeAddress() string {
+	if x != nil {
+		return x.NodeAddress
+	}
+	return ""
+}
+
+type ScanSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotToken []byte                 `protobuf:"bytes,1,opt,name=snapshot_token,json=snapshotToken,proto3" json:"snapshot_token,omitempty"`
+	Scan          *ScanRequest           `protobuf:"bytes,2,opt,name=scan,proto3" json:"scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanSnapshotRequest) Reset() {
+	*x = ScanSnapshotRequest{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanSnapshotRequest) ProtoMessage() {}
+
+func (x *ScanSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ScanSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ScanSnapshotRequest) GetSnapshotToken() []byte {
+	if x != nil {
+		return x.SnapshotToken
+	}
+	return nil
+}
+
+func (x *ScanSnapshotRequest) GetScan() *ScanRequest {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+type SnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	SnapshotToken []byte                 `protobuf:"bytes,2,opt,name=snapshot_token,json=snapshotToken,proto3" json:"snapshot_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SnapshotRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *SnapshotRequest) GetSnapshotToken() []byte {
+	if x != nil {
+		return x.SnapshotToken
+	}
+	return nil
+}
+
+type SnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotResponse) Reset() {
+	*x = SnapshotResponse{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotResponse) ProtoMessage() {}
+
+func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
+func (*SnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{23}
+}
+
 type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node may abandon these calls after this time; 0 is no limit.
@@ -1296,7 +1560,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1572,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1585,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CallBatch) GetTimeoutMs() uint32 {
@@ -1347,7 +1611,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1623,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1636,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResultBatch) GetResults() []*ResultBatch_Result {
@@ -1394,14 +1658,16 @@ type Refusal struct {
 	// With REASON_STALE_WRITE_ID, the position for the next WriteID.
 	WritePosition uint64 `protobuf:"varint,11,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
 	// With REASON_INVALID: the request's sequence_number is too old. A new request needs a new one.
-	Superseded    bool `protobuf:"varint,12,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded bool `protobuf:"varint,12,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// With REASON_INVALID: the request's snapshot has ended, for the cause in the message. Start again with a new one.
+	SnapshotLost  bool `protobuf:"varint,120,opt,name=snapshot_lost,json=snapshotLost,proto3" json:"snapshot_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1679,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1692,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1471,6 +1737,13 @@ func (x *Refusal) GetSuperseded() bool {
 	return false
 }
 
+func (x *Refusal) GetSnapshotLost() bool {
+	if x != nil {
+		return x.SnapshotLost
+	}
+	return false
+}
+
 // Route locates a group.
 type Route struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1488,7 +1761,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1773,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1786,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -1564,7 +1837,7 @@ type CallBatch_Call struct {
 
 func (x *CallBatch_Call) Reset() {
 	*x = CallBatch_Call{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1849,7 @@ func (x *CallBatch_Call) String() string {
 func (*CallBatch_Call) ProtoMessage() {}
 
 func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1862,7 @@ func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch_Call.ProtoReflect.Descriptor instead.
 func (*CallBatch_Call) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *CallBatch_Call) GetId() uint64 {
@@ -1630,7 +1903,7 @@ type ResultBatch_Result struct {
 
 func (x *ResultBatch_Result) Reset() {
 	*x = ResultBatch_Result{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1915,7 @@ func (x *ResultBatch_Result) String() string {
 func (*ResultBatch_Result) ProtoMessage() {}
 
 func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1928,7 @@ func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch_Result.ProtoReflect.Descriptor instead.
 func (*ResultBatch_Result) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *ResultBatch_Result) GetId() uint64 {
@@ -1762,7 +2035,22 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\fScanResponse\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.bulkmover.v1.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x99\x03\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"N\n" +
+	"\x13OpenSnapshotRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
+	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\"\x95\x01\n" +
+	"\x14OpenSnapshotResponse\x12%\n" +
+	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
+	"\blease_ms\x18\x03 \x01(\rR\aleaseMs\x12!\n" +
+	"\fnode_address\x18\x04 \x01(\tR\vnodeAddress\"k\n" +
+	"\x13ScanSnapshotRequest\x12%\n" +
+	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\x12-\n" +
+	"\x04scan\x18\x02 \x01(\v2\x19.bulkmover.v1.ScanRequestR\x04scan\"V\n" +
+	"\x0fSnapshotRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12%\n" +
+	"\x0esnapshot_token\x18\x02 \x01(\fR\rsnapshotToken\"\x12\n" +
+	"\x10SnapshotResponse\"\x99\x03\n" +
 	"\tCallBatch\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x122\n" +
@@ -1789,7 +2077,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xe0\x03\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\x85\x04\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12\x1d\n" +
@@ -1800,7 +2088,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x0ewrite_position\x18\v \x01(\x04R\rwritePosition\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\f \x01(\bR\n" +
-	"superseded\"\xe8\x01\n" +
+	"superseded\x12#\n" +
+	"\rsnapshot_lost\x18x \x01(\bR\fsnapshotLost\"\xe8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x14\n" +
@@ -1817,7 +2106,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds2\xea\x05\n" +
+	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds2\xb2\b\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +
@@ -1827,7 +2116,11 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x05Batch\x12\x1a.bulkmover.v1.BatchRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12U\n" +
 	"\fAdvanceFence\x12!.bulkmover.v1.AdvanceFenceRequest\x1a\".bulkmover.v1.AdvanceFenceResponse\x12a\n" +
 	"\x10GetWritePosition\x12%.bulkmover.v1.GetWritePositionRequest\x1a&.bulkmover.v1.GetWritePositionResponse\x12=\n" +
-	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12C\n" +
+	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12U\n" +
+	"\fOpenSnapshot\x12!.bulkmover.v1.OpenSnapshotRequest\x1a\".bulkmover.v1.OpenSnapshotResponse\x12M\n" +
+	"\fScanSnapshot\x12!.bulkmover.v1.ScanSnapshotRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12N\n" +
+	"\rRenewSnapshot\x12\x1d.bulkmover.v1.SnapshotRequest\x1a\x1e.bulkmover.v1.SnapshotResponse\x12P\n" +
+	"\x0fReleaseSnapshot\x12\x1d.bulkmover.v1.SnapshotRequest\x1a\x1e.bulkmover.v1.SnapshotResponse\x12C\n" +
 	"\tMultiplex\x12\x17.bulkmover.v1.CallBatch\x1a\x19.bulkmover.v1.ResultBatch(\x010\x01B5Z3github.com/porchester-graph/bulkmover/api/messagepbb\x06proto3"
 
 var (
@@ -1843,7 +2136,7 @@ func file_bulkmoverpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(CallBatch_Call_Method)(0),       // 0: bulkmover.v1.CallBatch.Call.Method
 	(Refusal_Reason)(0),              // 1: bulkmover.v1.Refusal.Reason
@@ -1866,12 +2159,17 @@ var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(*CompareAndSwapResponse)(nil),   // 18: bulkmover.v1.CompareAndSwapResponse
 	(*ScanRequest)(nil),              // 19: bulkmover.v1.ScanRequest
 	(*ScanResponse)(nil),             // 20: bulkmover.v1.ScanResponse
-	(*CallBatch)(nil),                // 21: bulkmover.v1.CallBatch
-	(*ResultBatch)(nil),              // 22: bulkmover.v1.ResultBatch
-	(*Refusal)(nil),                  // 23: bulkmover.v1.Refusal
-	(*Route)(nil),                    // 24: bulkmover.v1.Route
-	(*CallBatch_Call)(nil),           // 25: bulkmover.v1.CallBatch.Call
-	(*ResultBatch_Result)(nil),       // 26: bulkmover.v1.ResultBatch.Result
+	(*OpenSnapshotRequest)(nil),      // 21: bulkmover.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),     // 22: bulkmover.v1.OpenSnapshotResponse
+	(*ScanSnapshotRequest)(nil),      // 23: bulkmover.v1.ScanSnapshotRequest
+	(*SnapshotRequest)(nil),          // 24: bulkmover.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),         // 25: bulkmover.v1.SnapshotResponse
+	(*CallBatch)(nil),                // 26: bulkmover.v1.CallBatch
+	(*ResultBatch)(nil),              // 27: bulkmover.v1.ResultBatch
+	(*Refusal)(nil),                  // 28: bulkmover.v1.Refusal
+	(*Route)(nil),                    // 29: bulkmover.v1.Route
+	(*CallBatch_Call)(nil),           // 30: bulkmover.v1.CallBatch.Call
+	(*ResultBatch_Result)(nil),       // 31: bulkmover.v1.ResultBatch.Result
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
 	8,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
@@ -1881,36 +2179,45 @@ var file_bulkmoverpb_kv_proto_depIdxs = []int32{
 	4,  // 4: bulkmover.v1.BatchRequest.write_id:type_name -> bulkmover.v1.WriteID
 	4,  // 5: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
 	2,  // 6: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	25, // 7: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
-	26, // 8: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
-	1,  // 9: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	24, // 10: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
-	0,  // 11: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
-	7,  // 12: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
-	9,  // 13: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
-	11, // 14: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
-	12, // 15: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	17, // 16: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
-	13, // 17: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	14, // 18: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
-	5,  // 19: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
-	19, // 20: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	21, // 21: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
-	8,  // 22: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	10, // 23: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	16, // 24: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	16, // 25: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	18, // 26: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	16, // 27: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	15, // 28: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
-	6,  // 29: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
-	20, // 30: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	22, // 31: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
-	22, // [22:32] is the sub-list for method output_type
-	12, // [12:22] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	19, // 7: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
+	30, // 8: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	31, // 9: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	1,  // 10: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
+	29, // 11: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	0,  // 12: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
+	7,  // 13: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
+	9,  // 14: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
+	11, // 15: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
+	12, // 16: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
+	17, // 17: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	13, // 18: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
+	14, // 19: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
+	5,  // 20: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
+	19, // 21: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	21, // 22: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
+	23, // 23: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
+	24, // 24: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	24, // 25: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	26, // 26: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	8,  // 27: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	10, // 28: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	16, // 29: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	16, // 30: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	18, // 31: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	16, // 32: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	15, // 33: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
+	6,  // 34: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
+	20, // 35: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	22, // 36: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
+	20, // 37: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
+	25, // 38: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	25, // 39: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	27, // 40: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	27, // [27:41] is the sub-list for method output_type
+	13, // [13:27] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_kv_proto_init() }
@@ -1924,7 +2231,7 @@ func file_bulkmoverpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_kv_proto_rawDesc), len(file_bulkmoverpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

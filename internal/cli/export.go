@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/client"
 )
 
 const (
@@ -20,26 +22,49 @@ const (
 )
 
 func newExportCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{
+	var omitsSnapshot bool
+	cmd := newClientCommand(&cobra.Command{
 		Use:   "export PARTITION",
 		Short: "Print a partition's records as JSON Lines, in key order",
 		Long: `Print a partition's records as JSON Lines, in key order. A key or value that is not UTF-8 is
-printed as "key_base64" or "value_base64". An export of a partition that is being written is not a
-snapshot: each page of records is one linearizable read.`,
+printed as "key_base64" or "value_base64". All records are from one snapshot, also while the
+partition is being written. If that snapshot is lost, as when its node restarts, the export fails.`,
 		Example: "  bulkmover export users > users.jsonl",
 		Args:    requireArguments("PARTITION"),
 	}, func(in *invocation) error {
-		checkSamePartition, err := in.identifyPartition(in.arguments[0])
+		name, scanAll := in.arguments[0], in.client.ScanAll
+		checkSamePartition, err := in.identifyPartition(name)
 		if err != nil {
 			return err
 		}
-		records := in.client.ScanAll(in.ctx, &bulkmoverpb.ScanRequest{Partition: in.arguments[0]})
+		if !omitsSnapshot {
+			snapshot, err := in.client.OpenSnapshot(in.ctx, name)
+			if err != nil {
+				return addExportAdvice(err)
+			}
+			defer snapshot.Close()
+			scanAll = snapshot.ScanAll
+		}
 		output := &exportOutput{output: in.stdout}
-		if err = exportRecords(in.ctx, records, output); err == nil {
+		if err = exportRecords(in.ctx, scanAll(in.ctx, &bulkmoverpb.ScanRequest{Partition: name}), output); err == nil {
 			err = checkSamePartition()
 		}
-		return output.finishExport(err)
+		return output.finishExport(addExportAdvice(err))
 	})
+	cmd.Flags().BoolVar(&omitsSnapshot, "no-snapshot", false,
+		"read each page at its own version, which survives a node's failure but can split a concurrent batch")
+	return cmd
+}
+
+// addExportAdvice returns err, with the next step if it concerns the snapshot.
+func addExportAdvice(err error) error {
+	switch {
+	case errors.Is(err, client.ErrSnapshotsUnsupported):
+		return fmt.Errorf("%w (--no-snapshot, which can split a concurrent batch)", err)
+	case errors.Is(err, client.ErrSnapshotLost):
+		return fmt.Errorf("%w; repeat the export, with --no-snapshot if nothing writes to the partition", err)
+	}
+	return err
 }
 
 // exportRecords encodes blocks of records in parallel, and writes them to output in order.

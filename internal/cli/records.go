@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -141,6 +142,7 @@ func newScanCommand() *cobra.Command {
 	var encoding argumentEncoding
 	var prefix, start, end string
 	var limit uint32
+	var usesSnapshot bool
 	cmd := newClientCommand(&cobra.Command{
 		Use:     "scan PARTITION",
 		Short:   "Print records in key order",
@@ -158,8 +160,18 @@ func newScanCommand() *cobra.Command {
 		if request.EndKey, err = encoding.decode("--end", end); err != nil {
 			return err
 		}
-		return in.printRecords(request)
+		if !usesSnapshot {
+			return in.printRecords(in.client.ScanAll(in.ctx, request))
+		}
+		snapshot, err := in.client.OpenSnapshot(in.ctx, request.Partition)
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		return in.printRecords(snapshot.ScanAll(in.ctx, request))
 	})
+	cmd.Flags().BoolVar(&usesSnapshot, "snapshot", false,
+		"read all records at one version, instead of each page of about 2 MiB at its own")
 	cmd.Flags().StringVar(&prefix, "prefix", "", "only keys that begin with `PREFIX`")
 	cmd.Flags().StringVar(&start, "start", "", "only keys at or after `KEY`")
 	cmd.Flags().StringVar(&end, "end", "", "only keys before `KEY`")
@@ -167,10 +179,10 @@ func newScanCommand() *cobra.Command {
 	return encoding.addFlag(cmd)
 }
 
-func (in *invocation) printRecords(request *bulkmoverpb.ScanRequest) error {
+func (in *invocation) printRecords(records iter.Seq2[*bulkmoverpb.Record, error]) error {
 	output := bufio.NewWriterSize(in.stdout, 64<<10)
 	var line []byte
-	for record, err := range in.client.ScanAll(in.ctx, request) {
+	for record, err := range records {
 		if err != nil {
 			_ = output.Flush()
 			return err

@@ -9,8 +9,11 @@ import (
 	"google.golang.org/grpc/peer"
 )
 
-// forwardedCallerHeader names the caller of a request that a node forwards.
-const forwardedCallerHeader = "bulkmover-caller-bin"
+// These headers have the name and the role of the caller of a request that a node forwards.
+const (
+	forwardedCallerHeader = "bulkmover-caller-bin"
+	forwardedRoleHeader   = "bulkmover-caller-role"
+)
 
 // GetCaller returns the identity of a gRPC call's peer. It is the zero Identity, which has no role, without TLS.
 func GetCaller(ctx context.Context) Identity {
@@ -39,9 +42,24 @@ func DescribeCaller(ctx context.Context) string {
 	return description
 }
 
-// ForwardCaller returns a context whose outgoing calls name the caller of ctx. Only DescribeCaller uses the name.
+// GetOriginRole returns the role of a gRPC call's origin, also if a node has forwarded the call. It grants no permission.
+func GetOriginRole(ctx context.Context) Role {
+	role := GetCaller(ctx).Role
+	if origins := metadata.ValueFromIncomingContext(ctx, forwardedRoleHeader); len(origins) > 0 && role == RoleNode {
+		return Role(origins[0])
+	}
+	return role
+}
+
+// IsForwarded reports whether a gRPC call declares that it was sent with ForwardCaller.
+func IsForwarded(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, forwardedCallerHeader)) > 0
+}
+
+// ForwardCaller returns a context whose outgoing calls name the caller of ctx, for DescribeCaller and GetOriginRole.
 func ForwardCaller(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, forwardedCallerHeader, DescribeCaller(ctx))
+	return metadata.AppendToOutgoingContext(ctx, forwardedCallerHeader, DescribeCaller(ctx),
+		forwardedRoleHeader, string(GetOriginRole(ctx)))
 }
 
 // AcceptCaller performs the server's handshake for a protocol other than gRPC. It fails unless the caller has role.

@@ -50,22 +50,29 @@ func (s kvServer) readStore(ctx context.Context, name string, read func(*partiti
 
 func (s kvServer) readView(ctx context.Context, name string, read func(*partition.View) (int, error)) error {
 	return s.readStore(ctx, name, func(store *partition.Store) (int, error) {
-		// A view holds a block of each level, whose size is not known in advance.
-		if err := acquireSlot(ctx, s.viewSlots); err != nil {
-			return 0, err
-		}
-		defer s.viewSlots.Release()
-		if err := acquireSlot(ctx, s.readSlots); err != nil {
-			return 0, err
-		}
-		defer s.readSlots.Release()
-		view, err := store.NewView()
-		if err != nil {
-			return 0, err
-		}
-		defer view.Close()
-		return read(view)
+		return s.readWithinLimits(ctx, store.NewView, read)
 	})
+}
+
+// readWithinLimits opens a view and reads it, once the node has the memory and a core for that.
+func (s kvServer) readWithinLimits(
+	ctx context.Context, newView func() (*partition.View, error), read func(*partition.View) (int, error),
+) (int, error) {
+	// A view holds a block of each level, whose size is not known in advance.
+	if err := acquireSlot(ctx, s.viewSlots); err != nil {
+		return 0, err
+	}
+	defer s.viewSlots.Release()
+	if err := acquireSlot(ctx, s.readSlots); err != nil {
+		return 0, err
+	}
+	defer s.readSlots.Release()
+	view, err := newView()
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	return read(view)
 }
 
 func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {

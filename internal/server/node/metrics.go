@@ -42,7 +42,7 @@ func newRequestMetrics() *requestMetrics {
 		durations: durations,
 		durationByMethod: map[string]prometheus.Observer{
 			"KV/Get": read, "KV/MultiGet": read, "KV/Scan": read, "KV/Put": write, "KV/Delete": write,
-			"KV/CompareAndSwap": write, "KV/Batch": write,
+			"KV/CompareAndSwap": write, "KV/Batch": write, "KV/OpenSnapshot": read, "KV/ScanSnapshot": read,
 		},
 	}
 }

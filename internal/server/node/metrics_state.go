@@ -32,6 +32,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectReplica(output)
 	c.collectPartitions(output)
 	c.collectStores(output)
+	c.collectSnapshots(output)
 	if c.replica.GetLeadership().IsLeader {
 		c.collectMembers(output)
 		c.collectOutgoingMoves(output)

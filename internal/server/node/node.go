@@ -19,6 +19,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/readlimit"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
+	"github.com/porchester-graph/bulkmover/internal/server/snapshots"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
@@ -54,6 +55,7 @@ type node struct {
 	// viewSlots bounds the memory of Scan and MultiGet calls, and readSlots the CPU use of all reads. A call that
 	// needs both takes viewSlots first.
 	viewSlots, readSlots *readlimit.Limiter
+	snapshots            *snapshots.Registry
 	// beginShutdown starts the shutdownTimeout.
 	beginShutdown context.CancelCauseFunc
 	// control is nil outside the control group.
@@ -128,7 +130,7 @@ func runOnce(
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig),
 		load:     newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(config.getPacingConfig()),
-		beginShutdown: beginShutdown, resources: resourceBudget,
+		beginShutdown: beginShutdown, resources: resourceBudget, snapshots: snapshots.NewRegistry(config.ID),
 		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
 	}
 	n.warming = newCacheWarming(resourceBudget, n.pool)

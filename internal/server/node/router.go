@@ -115,6 +115,15 @@ func (r *router) refreshControlAddresses() {
 }
 
 func (r *router) forward(ctx context.Context, method string, request any) (proto.Message, error) {
+	return forwardWithinLimits(ctx, method, request, func(ctx context.Context, response proto.Message) error {
+		return r.proxy.Invoke(ctx, method, request, response)
+	})
+}
+
+// forwardWithinLimits returns the response that send fills, and reserves the memory of both messages.
+func forwardWithinLimits(
+	ctx context.Context, method string, request any, send func(ctx context.Context, response proto.Message) error,
+) (proto.Message, error) {
 	partition, _ := bulkmoverpb.ValidateRequest(request) // checkRequest has returned the error.
 	if err := transport.ReserveForwarding(ctx, partition); err != nil {
 		return nil, err
@@ -124,7 +133,7 @@ func (r *router) forward(ctx context.Context, method string, request any) (proto
 		return nil, err
 	}
 	invoke := func(ctx context.Context) error {
-		return status.Convert(r.proxy.Invoke(security.ForwardCaller(ctx), method, request, response)).Err()
+		return status.Convert(send(security.ForwardCaller(ctx), response)).Err()
 	}
 	switch response.(type) {
 	case *bulkmoverpb.GetResponse, *bulkmoverpb.MultiGetResponse, *bulkmoverpb.ScanResponse:

@@ -45,7 +45,7 @@ func (n *node) registerPeerServices(server *grpc.Server) {
 
 func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
 	server := transport.NewClientServer(config, grpc.WaitForHandlers(true),
-		grpc.ChainUnaryInterceptor(n.interceptAcceptRestore, n.router.intercept,
+		grpc.ChainUnaryInterceptor(n.interceptAcceptRestore, (&snapshotRouter{node: n}).routeSnapshotCall,
 			n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
 	// Reads and writes have a limiter of their own, so that an overloaded node still answers its operator.
 	n.dataLimiter = transport.NewCallLimiter(server, n.resources)
@@ -94,6 +94,7 @@ func (n *node) serve(
 	background.Go(func() { n.bulk.Serve(bulkListener) })
 	background.Go(func() { n.budget.Run(ctx) })
 	background.Go(func() { n.load.run(ctx) })
+	background.Go(func() { n.runSnapshotLimits(ctx) })
 	background.Go(func() { n.warnOfChangedAddress(ctx) })
 	background.Go(func() { tuneHeap(ctx, n.resources) })
 	background.Go(func() { n.enforceMemoryLimit(ctx) })

@@ -39,6 +39,7 @@ type Store struct {
 	damagedTables  damagedTables
 	scrub          scrubState
 	cachedResults  cachedResults
+	snapshots      openSnapshots
 
 	changeReadWorkers changeReadWorkers
 	// writeCheckWorkers bounds the concurrent reads of CheckWriteInputs, each of which holds a block.
@@ -97,7 +98,7 @@ func (s *Store) release() {
 	}
 }
 
-// Close waits for open views and running calls, and closes the store without flushing it.
+// Close waits for open views and running calls, and closes the store and its snapshots without flushing it.
 func (s *Store) Close() error {
 	defer s.engine.unregisterStore(s)
 	defer s.loadFilter.discard()
@@ -113,6 +114,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.database = nil
+	s.snapshots.closeAll()
 	return s.engine.closeDatabase(database)
 }
 

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/internal/server/snapshots"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+// The calls that name a snapshot reach these handlers only at the node that holds it; see routeSnapshotCall.
+
+func getSnapshotScope(ctx context.Context, name string) snapshots.Scope {
+	return snapshots.Scope{Partition: name, Role: security.GetOriginRole(ctx)}
+}
+
+func (s kvServer) OpenSnapshot(
+	ctx context.Context, request *bulkmoverpb.OpenSnapshotRequest,
+) (_ *bulkmoverpb.OpenSnapshotResponse, err error) {
+	lease := &snapshots.Lease{
+		Scope:    getSnapshotScope(ctx, request.Partition),
+		Duration: cmp.Or(time.Duration(request.LeaseMs)*time.Millisecond, bulkmoverpb.DefaultSnapshotLease),
+	}
+	defer func() {
+		if err != nil && lease.Snapshot != nil {
+			lease.Snapshot.Close()
+		}
+	}()
+	err = s.readStore(ctx, request.Partition, func(store *partition.Store) (_ int, err error) {
+		if err := acquireSlot(ctx, s.readSlots); err != nil {
+			return 0, err
+		}
+		defer s.readSlots.Release()
+		if lease.Validity, err = s.replica.GetMoves().GetReadPeriod(request.Partition, store); err == nil {
+			lease.Snapshot, err = store.NewSnapshot()
+		}
+		return 0, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.snapshots.AddLease(lease)
+	return &bulkmoverpb.OpenSnapshotResponse{
+		SnapshotToken: token, Version: lease.Snapshot.GetState().Summary.GetVersion(),
+		LeaseMs: uint32(lease.Duration.Milliseconds()), NodeAddress: s.config.getAddress(),
+	}, err
+}
+
+func (s kvServer) readSnapshot(ctx context.Context, name string, encodedToken []byte, read func(*partition.Snapshot) error) error {
+	token, err := snapshots.ParseToken(encodedToken)
+	if err != nil {
+		return err
+	}
+	return s.snapshots.ReadSnapshot(ctx, token, getSnapshotScope(ctx, name), read)
+}
+
+func (s kvServer) ScanSnapshot(ctx context.Context, request *bulkmoverpb.ScanSnapshotRequest) (*bulkmoverpb.ScanResponse, error) {
+	response, name, startedAt, byteCount := &bulkmoverpb.ScanResponse{}, request.Scan.Partition, time.Now(), 0
+	err := s.readSnapshot(ctx, name, request.SnapshotToken, func(snapshot *partition.Snapshot) (err error) {
+		byteCount, err = s.readWithinLimits(ctx, snapshot.NewView, func(view *partition.View) (int, error) {
+			return readPage(ctx, view, request.Scan, response, s.readSlots.Yield)
+		})
+		return err
+	})
+	s.recordRequest(name, pacing.ReadLatency, startedAt, byteCount, err)
+	return response, err
+}
+
+func (s kvServer) RenewSnapshot(ctx context.Context, request *bulkmoverpb.SnapshotRequest) (*bulkmoverpb.SnapshotResponse, error) {
+	return &bulkmoverpb.SnapshotResponse{},
+		s.readSnapshot(ctx, request.Partition, request.SnapshotToken, func(*partition.Snapshot) error { return nil })
+}
+
+func (s kvServer) ReleaseSnapshot(ctx context.Context, request *bulkmoverpb.SnapshotRequest) (*bulkmoverpb.SnapshotResponse, error) {
+	token, err := snapshots.ParseToken(request.SnapshotToken)
+	if err != nil {
+		return nil, err
+	}
+	return &bulkmoverpb.SnapshotResponse{}, s.snapshots.ReleaseSnapshot(token, getSnapshotScope(ctx, request.Partition))
+}
+
+func (n *node) runSnapshotLimits(ctx context.Context) {
+	n.snapshots.Run(ctx, func() uint64 {
+		report := &clusterpb.StoreReport{}
+		n.replica.FillDiskReport(report)
+		return report.AvailableDiskBytes
+	})
+}
+
+func (c stateCollector) collectSnapshots(w sampleWriter) {
+	statistics := c.snapshots.GetStatistics()
+	w.add("read_snapshots", "The snapshots that clients hold at the node.", float64(statistics.OpenCount))
+	w.add("read_snapshot_pinned_bytes", "The estimated disk space that those snapshots pin.", float64(statistics.PinnedBytes))
+	w.add("read_snapshots_lost_total", "The snapshots that ended before a client released them.", float64(statistics.LostCount))
+}
