@@ -777,9 +777,13 @@ type GroupInventory struct {
 	// The ID of every unfinished outgoing move, and of each partition's latest one. Present only with owned_partitions.
 	OutgoingMoveIds []uint64 `protobuf:"varint,10,rep,packed,name=outgoing_move_ids,json=outgoingMoveIds,proto3" json:"outgoing_move_ids,omitempty"`
 	// The nodes of its data groups are present only with owned_partitions.
-	Registry      *GroupRegistry `protobuf:"bytes,11,opt,name=registry,proto3" json:"registry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Registry *GroupRegistry `protobuf:"bytes,11,opt,name=registry,proto3" json:"registry,omitempty"`
+	// The names of the copies that quarantined_count counts, in order. Absent in cluster version 4's release.
+	QuarantinedPartitions []string `protobuf:"bytes,90,rep,name=quarantined_partitions,json=quarantinedPartitions,proto3" json:"quarantined_partitions,omitempty"`
+	// A hash of owned_partitions that is present without them, except in cluster version 4's release.
+	OwnershipDigest uint64 `protobuf:"fixed64,91,opt,name=ownership_digest,json=ownershipDigest,proto3" json:"ownership_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupInventory) Reset() {
@@ -887,6 +891,20 @@ func (x *GroupInventory) GetRegistry() *GroupRegistry {
 		return x.Registry
 	}
 	return nil
+}
+
+func (x *GroupInventory) GetQuarantinedPartitions() []string {
+	if x != nil {
+		return x.QuarantinedPartitions
+	}
+	return nil
+}
+
+func (x *GroupInventory) GetOwnershipDigest() uint64 {
+	if x != nil {
+		return x.OwnershipDigest
+	}
+	return 0
 }
 
 // GroupRegistry is the copy of the cluster's list of groups that each data group stores. It tells a control group with
@@ -3494,7 +3512,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
 	"\tconflicts\x18\x15 \x03(\tR\tconflicts\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xf1\x06\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xd3\a\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -3508,7 +3526,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x10owned_partitions\x18\t \x03(\v21.bulkmover.v1.GroupInventory.OwnedPartitionsEntryR\x0fownedPartitions\x12*\n" +
 	"\x11outgoing_move_ids\x18\n" +
 	" \x03(\x04R\x0foutgoingMoveIds\x127\n" +
-	"\bregistry\x18\v \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x1aB\n" +
+	"\bregistry\x18\v \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x125\n" +
+	"\x16quarantined_partitions\x18Z \x03(\tR\x15quarantinedPartitions\x12)\n" +
+	"\x10ownership_digest\x18[ \x01(\x06R\x0fownershipDigest\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +

@@ -26,8 +26,9 @@ func IsMoveCommand(command *clusterpb.Command) bool {
 	return false
 }
 
-// applyDirectoryOwnership gives up the first partition that the directory no longer assigns to the group, and names its
-// store in the effect. If there is none, it completes the restore, except for the partitions that command suspends.
+// applyDirectoryOwnership gives up the copies that the directory no longer assigns to the group. From cluster version 5
+// on it quarantines each one that can be complete. It deletes the first other one, and names its store in the effect. If
+// there is none, it completes the restore, except for the partitions that command suspends.
 func (c *Catalog) applyDirectoryOwnership(command *clusterpb.ApplyDirectoryOwnership) (Effect, error) {
 	if command.GetRestoreCount() < c.state.RestoreCount {
 		return Effect{}, nil
@@ -43,6 +44,10 @@ func (c *Catalog) applyDirectoryOwnership(command *clusterpb.ApplyDirectoryOwner
 			continue
 		}
 		epoch, isAssigned := getAssignedEpoch(command, name, operationID)
+		if !isAssigned && c.GetClusterVersion() >= clusterpb.ClusterVersion5 && canBeComplete(record) {
+			c.quarantineStore(&clusterpb.QuarantinePartition{Partition: name, OperationId: operationID, ProtectedThroughId: operationID})
+			continue
+		}
 		if !isAssigned {
 			if command.EndsOutgoingMoves {
 				// The move may have completed. An abort would delete the copy of a destination that is restored too.
@@ -76,7 +81,7 @@ func getOwningOperationID(record *clusterpb.PartitionRecord) uint64 {
 // IsOwnedSinceBefore reports whether the group of record owns a copy that it had before move moveID. If that move
 // has completed into the group, a restore has brought the copy back, and it lacks the writes that the move delivered.
 func IsOwnedSinceBefore(record *clusterpb.PartitionRecord, moveID uint64) bool {
-	return (record.GetState() == Serving || record.GetState() == Frozen) && getOwningOperationID(record) < moveID
+	return IsOwned(record) && getOwningOperationID(record) < moveID
 }
 
 // getAssignedEpoch reports whether the directory assigns to the group the partition that operationID concerns, and not

@@ -65,3 +65,29 @@ func TestFenceRemovesOnlyStaleEpochs(t *testing.T) {
 		t.Errorf("a delayed command of the completed restore has the effect %+v", effect)
 	}
 }
+
+func TestRecoveryQuarantinesEveryCopyThatCanBeComplete(t *testing.T) {
+	c := newTestCatalog(t)
+	versioned, err := NewAtVersion(c.GetMembers(), clusterpb.ClusterVersion5)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.state = versioned.state
+	recovery := &command{Kind: &clusterpb.Command_ApplyDirectoryOwnership{ApplyDirectoryOwnership: &clusterpb.ApplyDirectoryOwnership{
+		RestoreCount: 1, LastId: 20, EndsOutgoingMoves: true, PreservesQuarantined: true,
+	}}}
+	for _, applied := range []*command{
+		newCreate("owned", 1), newCreate("moving", 2), newPutMove(newSpec("moving", 3)),
+		newBegin("prepared", 4, 0), newIngest("prepared", 4, 1), newBegin("revoked", 5, 0), newRevoke("revoked", 5),
+		newBegin("partial", 6, 0), recovery, recovery, newDiscard("prepared", 4, ""),
+	} {
+		if _, err := c.applyChecked(applied); err != nil {
+			t.Fatalf("command %v: %v", applied, err)
+		}
+	}
+	inventory, expectedNames := c.GetInventory(), []string{"moving", "owned", "prepared", "revoked"}
+	if !slices.Equal(inventory.QuarantinedPartitions, expectedNames) || inventory.StoreCount != 4 || c.GetRestoreCount() != 1 {
+		t.Errorf("the inventory is {%v} at restore count %d; expected only the stores of %q, in quarantine, at 1",
+			inventory, c.GetRestoreCount(), expectedNames)
+	}
+}

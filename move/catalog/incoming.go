@@ -140,7 +140,7 @@ func (c *Catalog) discardIncoming(command *clusterpb.DiscardIncoming) (Effect, e
 		return Effect{}, messagepb.NewInvalid("move %d is prepared, so only its source can end it", id)
 	}
 	c.state.Partitions[name] = &clusterpb.PartitionRecord{
-		Epoch:     getRedirectEpoch(record),
+		Epoch:     GetRedirectEpoch(record),
 		HighestId: record.HighestId,
 		Redirect:  record.Redirect,
 		Incoming:  &clusterpb.IncomingMove{Id: id, Failure: command.Failure},

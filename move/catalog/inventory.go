@@ -4,6 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
@@ -22,13 +25,22 @@ func (c *Catalog) GetInventory() *messagepb.GroupInventory {
 		switch {
 		case record.Incoming.GetIsQuarantined():
 			inventory.QuarantinedCount++
+			inventory.QuarantinedPartitions = append(inventory.QuarantinedPartitions, name)
 		case record.State == Incoming:
 			inventory.IncomingMoveIds[name] = record.Incoming.Id
 		case record.State == Absent:
 			inventory.AbsentNameCount++
+		default:
+			inventory.OwnershipDigest += hashOwnership(name, record)
 		}
 	}
+	slices.Sort(inventory.QuarantinedPartitions)
 	return inventory
+}
+
+// hashOwnership returns the term that the owned partition name adds to GroupInventory.ownership_digest.
+func hashOwnership(name string, record *clusterpb.PartitionRecord) uint64 {
+	return xxh3.HashStringSeed(name, getOwningOperationID(record)) * (2*record.Epoch + 1)
 }
 
 // AddInventoryDetails fills the large fields of inventory, which GetInventory omits.

@@ -31,7 +31,7 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 		return Ownership{
 			StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: c.state.Stores[record.StoreId].LastIndex,
 		}, nil
-	case state == Incoming && record.Incoming.PreparedAttempt != 0 && !record.Incoming.IsRevoked:
+	case IsAwaitingActivation(record):
 		// The attempt may have failed, and the source then serves until the next one.
 		return Ownership{}, newCutoverRefusal(name, newRedirectRoute(record))
 	case record.GetRedirect() != nil:
@@ -42,6 +42,16 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, nil,
 			"this group does not own partition %q", name)
 	}
+}
+
+// IsOwned reports whether the group of record serves its partition, or has frozen it.
+func IsOwned(record *clusterpb.PartitionRecord) bool {
+	return record.GetState() == Serving || record.GetState() == Frozen
+}
+
+// IsAwaitingActivation reports whether the group of record can still activate a prepared incoming move.
+func IsAwaitingActivation(record *clusterpb.PartitionRecord) bool {
+	return record.GetState() == Incoming && record.Incoming.PreparedAttempt != 0 && !record.Incoming.IsRevoked
 }
 
 // ConfirmRead returns a refusal unless the group has owned partition name ever since ResolveRead returned owned, and
@@ -60,14 +70,14 @@ func newRedirectRoute(record *clusterpb.PartitionRecord) *messagepb.Route {
 		return nil
 	}
 	route := record.Redirect.NewRoute()
-	route.Epoch = getRedirectEpoch(record)
+	route.Epoch = GetRedirectEpoch(record)
 	return route
 }
 
-// getRedirectEpoch returns the epoch of the owner that record redirects to, or 0 if it has no redirect.
-func getRedirectEpoch(record *clusterpb.PartitionRecord) uint64 {
+// GetRedirectEpoch returns the epoch of the owner that record redirects to, or 0 if it has no redirect.
+func GetRedirectEpoch(record *clusterpb.PartitionRecord) uint64 {
 	switch {
-	case record.Redirect == nil:
+	case record.GetRedirect() == nil:
 		return 0
 	case record.State == Incoming:
 		return record.Epoch - 1

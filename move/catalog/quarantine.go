@@ -8,13 +8,19 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// quarantinePartition turns an owned partition into the copy of a revoked move without a source. The group then
-// replicates the store, and neither serves nor discards it.
+// quarantinePartition applies command if the group owns the partition through command.OperationId.
 func (c *Catalog) quarantinePartition(command *clusterpb.QuarantinePartition) {
 	record, id := c.state.Partitions[command.GetPartition()], command.GetOperationId()
-	if state := record.GetState(); state != Serving && state != Frozen || getOwningOperationID(record) != id {
+	if !IsOwned(record) || getOwningOperationID(record) != id {
 		return
 	}
+	c.quarantineStore(command)
+}
+
+// quarantineStore turns the group's copy of a partition into that of a revoked move without a source. The group then
+// replicates the store, and neither serves nor discards it.
+func (c *Catalog) quarantineStore(command *clusterpb.QuarantinePartition) {
+	record, id := c.state.Partitions[command.Partition], command.OperationId
 	// An abort would delete the copy of the move's destination.
 	delete(c.state.Moves, record.OutgoingMoveId)
 	c.state.Partitions[command.Partition] = &clusterpb.PartitionRecord{
@@ -31,4 +37,9 @@ func (c *Catalog) quarantinePartition(command *clusterpb.QuarantinePartition) {
 // isProtectedFrom reports whether record has a quarantined copy that the move with id must leave in place.
 func isProtectedFrom(record *clusterpb.PartitionRecord, id uint64) bool {
 	return record.GetIncoming().GetIsQuarantined() && id <= record.Incoming.ProtectedThroughId
+}
+
+// canBeComplete reports whether the store of record can hold every key of its partition, and so be its only copy.
+func canBeComplete(record *clusterpb.PartitionRecord) bool {
+	return record.State != Incoming || record.Incoming.PreparedAttempt != 0 || record.Incoming.IsRevoked
 }
