@@ -21,7 +21,7 @@ const (
 	// maxScanRows keeps a scan within one page, which is one snapshot.
 	maxScanRows = 100
 
-	writerCount, readerCount = 2, 2
+	writerCount, readerCount, snapshotReaderCount = 2, 2, 1
 	// maxRequestInterval is twice the mean pause between a worker's requests.
 	maxRequestInterval = 40 * time.Millisecond
 	historyKeyPrefix   = "history/"
@@ -82,13 +82,15 @@ func (r *run) loadPartition(partition *testPartition) error {
 	return nil
 }
 
-// runLoad sends batches, scans and contended single-key operations until ctx ends.
+// runLoad sends batches, scans, snapshot scans and contended single-key operations until ctx ends.
 func (r *run) runLoad(ctx context.Context, partition *testPartition) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for worker := range writerCount + readerCount {
+	for worker := range writerCount + readerCount + snapshotReaderCount {
 		sendRequest := r.writeRow
-		if worker >= writerCount {
+		if worker >= writerCount+readerCount {
+			sendRequest = r.scanSnapshotTwice
+		} else if worker >= writerCount {
 			sendRequest = r.readRows
 		}
 		random := r.newRandom(fmt.Sprint(partition.name, " worker ", worker))
