@@ -25,15 +25,10 @@ import (
 // no change.
 const historyPollInterval = 2 * time.Millisecond
 
-// getDataIndex returns the highest log index that a store in state has data from, or that its repair has skipped to.
-func getDataIndex(state *clusterpb.StoreState) uint64 {
-	return max(state.GetAppliedIndex(), state.GetRepair().GetMaxExportIndex(), state.GetRepair().GetChangesThrough())
-}
-
 // classifyState compares the history of a store in state with that of current, whose last entry is at catalogIndex.
 func classifyState(current *catalog.Catalog, catalogIndex uint64, state *clusterpb.StoreState) catalog.PositionClass {
 	history := state.GetHistory()
-	return current.ClassifyPosition(max(history.GetIndex(), getDataIndex(state)), history.GetTerm(), catalogIndex)
+	return current.ClassifyPosition(max(history.GetIndex(), storemachine.GetDataIndex(state)), history.GetTerm(), catalogIndex)
 }
 
 // checkHistory sets isHistoryChecked unless store is ahead of the catalog, as it is while the log is replayed. It
@@ -45,7 +40,7 @@ func (c *StoreReplica) checkHistory(store Store) {
 		class = classifyState(current, catalogIndex, state)
 		isPending := class == catalog.PositionPending
 		// A store only gets data that its catalog has applied, and only from its own commands.
-		if isPending && wasCatalogCurrent || !isPending && getDataIndex(state) > current.GetStore(c.id).GetLastIndex() {
+		if isPending && wasCatalogCurrent || !isPending && storemachine.GetDataIndex(state) > current.GetStore(c.id).GetLastIndex() {
 			class = catalog.PositionForeign
 		}
 	})
@@ -54,11 +49,12 @@ func (c *StoreReplica) checkHistory(store Store) {
 		c.waitForWake()
 		return
 	}
-	if c.isHistoryChecked = true; class == catalog.PositionForeign {
+	if class == catalog.PositionForeign {
 		c.logger.Error("the store is from another history than the log, and will be copied again",
 			"applied_index", state.AppliedIndex, "term", state.History.GetTerm())
 		c.isDamaged.Store(true)
 	}
+	c.isHistoryChecked.Store(true)
 }
 
 // compareUnknownHistory begins a repair of a store that has no term, as from an earlier release, and has lost the log
@@ -108,6 +104,9 @@ func (r *Replica) CallPeer(ctx context.Context, call transfer.Call) (proto.Messa
 	case *clusterpb.ExportResponse:
 		err = r.waitForHistory(ctx, answer.GetState())
 	case *clusterpb.StoreReport:
+		if outdated := answer.GetOutdatedState(); outdated != nil && !r.hasAppliedHistory(outdated) {
+			answer.OutdatedState = nil
+		}
 		// Reports detect failures, so one from the leader's own term does not wait. The catalog will apply its entry.
 		var leadership Leadership
 		if r.isRunning.Load() { // A repair can begin in Restore, before the host has started its log.
@@ -123,11 +122,21 @@ func (r *Replica) CallPeer(ctx context.Context, call transfer.Call) (proto.Messa
 	return response, nil
 }
 
+func (r *Replica) classifyPeerState(state *clusterpb.StoreState) (class catalog.PositionClass) {
+	r.InspectCatalog(func(current *catalog.Catalog, index uint64) { class = classifyState(current, index, state) })
+	return class
+}
+
+// hasAppliedHistory is waitForHistory without the wait.
+func (r *Replica) hasAppliedHistory(state *clusterpb.StoreState) bool {
+	class := r.classifyPeerState(state)
+	return class != catalog.PositionForeign && class != catalog.PositionPending
+}
+
 // waitForHistory returns nil once the catalog has applied the history of a peer's store in state, which may be nil.
 func (r *Replica) waitForHistory(ctx context.Context, state *clusterpb.StoreState) error {
 	for {
-		var class catalog.PositionClass
-		r.InspectCatalog(func(current *catalog.Catalog, index uint64) { class = classifyState(current, index, state) })
+		class := r.classifyPeerState(state)
 		if class == catalog.PositionForeign {
 			return messagepb.NewUnavailable("the peer's store, at index %d and term %d, is from another history",
 				state.GetAppliedIndex(), state.GetHistory().GetTerm())

@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -16,6 +17,7 @@ const blockedCopyTimeout = time.Minute
 type fileWait struct {
 	index     uint64
 	startedAt time.Time
+	isLogged  atomic.Bool
 }
 
 func (r *Replica) runBlockedCopyReleases(ctx context.Context) {

@@ -186,10 +186,14 @@ func (s peerService) SplitRange(
 		return nil, err
 	}
 	response := &clusterpb.SplitRangeResponse{}
-	return response, local.Read(ctx, 0, func(store Store) (err error) {
+	splitRange := func(store Store) (err error) {
 		response.Ranges, err = store.SplitRange(request.Range, transfer.ChunkBytes, maxPlannedRanges)
 		return err
-	})
+	}
+	if store := local.getOutdatedStore(); store != nil {
+		return response, splitRange(store)
+	}
+	return response, local.Read(ctx, 0, splitRange)
 }
 
 func (s peerService) Export(
@@ -206,7 +210,10 @@ func (s peerService) Export(
 	openView := func() (View, error) {
 		// Only a range restore sets ReportsDamage. It updates an older chunk from its own change index.
 		if request.ReportsDamage && local.isRepairing.Load() {
-			return local.openOutdatedView()
+			return local.openOutdatedView(0)
+		}
+		if request.Priority == clusterpb.Priority_PRIORITY_REPAIR && local.isRepairing.Load() {
+			return local.openOutdatedView(request.MinIndex)
 		}
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()

@@ -18,6 +18,9 @@ import (
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
+// missingFileWarningDelay exceeds the ordinary wait for a file that a peer is still downloading.
+const missingFileWarningDelay = 10 * time.Second
+
 func (c *StoreReplica) stopServing() {
 	c.isRepairing.Store(true)
 	c.usable.Store(nil)
@@ -67,6 +70,7 @@ func (c *StoreReplica) describeLocal() repair.Local {
 	local := repair.Local{Peers: c.replica.GetPeers(), HasSuperseded: c.hasSuperseded.Load()}
 	c.withMachine(func(machine *storemachine.Machine) {
 		local.RequiredIndex, local.IsDigestRefuted = machine.GetRequiredIndex(), machine.IsDigestRefuted()
+		local.ReplayIndex = machine.GetReplayIndex()
 	})
 	if store := c.getOpenStore(); store != nil && !c.isDamaged.Load() && !store.IsDamaged() {
 		local.State = store.GetState()
@@ -88,7 +92,9 @@ func (c *StoreReplica) getRepairConfig() repair.Config {
 // fetchMissingFile tries once to get a file that ingest, the command at index, needs.
 func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, file *clusterpb.File) error {
 	if latest := c.latestFileWait.Load(); latest == nil || latest.index != index {
-		c.latestFileWait.Store(&fileWait{index, time.Now()})
+		c.latestFileWait.Store(&fileWait{index: index, startedAt: time.Now()})
+	} else if time.Since(latest.startedAt) >= missingFileWarningDelay && !latest.isLogged.Swap(true) {
+		c.logger.Warn("the store is waiting for a file of a move that no live peer has or has applied", "index", index)
 	}
 	c.isWaitingForFile.Store(true)
 	c.changed.Broadcast()

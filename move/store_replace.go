@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // restartRepair supersedes the store with an empty one whose repair starts at index.
@@ -19,7 +20,7 @@ func (c *StoreReplica) restartRepair(ctx context.Context, index uint64) error {
 	if err := c.openStore(); err != nil {
 		return err
 	}
-	c.isHistoryChecked = true
+	c.isHistoryChecked.Store(true)
 	if err := c.recordTerm(c.getOpenStore()); err != nil {
 		return err
 	}
@@ -73,16 +74,25 @@ func (r *Replica) deleteSupersededFiles(ctx context.Context, id uint64) error {
 	return r.getStorage().RemoveSupersededStore(ctx, id, r.config.Budget.NewDeletionPacer())
 }
 
-// collectSuperseded starts to delete the superseded store, if its replacement is usable, durable and verified.
-func (c *StoreReplica) collectSuperseded() {
-	if !c.hasSuperseded.Load() || !c.supersededMutex.TryLock() {
+// collectSuperseded starts to delete the superseded store, if its replacement is usable, durable and verified. A
+// replacement from an outdated copy must also have replayed the log past the superseded store, which is at or before a
+// current catalog.
+func (c *StoreReplica) collectSuperseded(isCatalogCurrent bool) {
+	if !isCatalogCurrent || !c.hasSuperseded.Load() || !c.supersededMutex.TryLock() {
 		return
 	}
 	c.replica.running.Go(func() {
 		defer c.supersededMutex.Unlock()
 		report := &clusterpb.StoreReport{}
 		c.FillReport(nil, report)
-		if store := c.GetStore(); store == nil || store.GetDurableIndex() == 0 || !isVerifiedCopy(report) {
+		period := c.usable.Load()
+		if period == nil || period.store.GetDurableIndex() == 0 || !isVerifiedCopy(report) {
+			return
+		}
+		if period.catchUpIndex == 0 {
+			c.withMachine(func(machine *storemachine.Machine) { period.catchUpIndex = machine.GetLastIndex() })
+		}
+		if period.store.GetState().AppliedIndex < period.catchUpIndex {
 			return
 		}
 		if err := c.removeSupersededLocked(); err != nil && c.ctx.Err() == nil {

@@ -45,8 +45,8 @@ type StoreReplica struct {
 	store atomic.Pointer[Store]
 	// isDamaged is true while the store is no basis for a repair, and must be replaced.
 	isDamaged atomic.Bool
-	// isHistoryChecked is true once checkHistory has decided. Only run's goroutine and its repair use it.
-	isHistoryChecked bool
+	// isHistoryChecked is true once checkHistory has decided.
+	isHistoryChecked atomic.Bool
 	// hasNewLog is true from a peer's snapshot that does not continue the catalog until compareUnknownHistory.
 	hasNewLog atomic.Bool
 	// termStart is the first entry of the catalog's last term, or nil. A copy that Restore has replaced keeps that
@@ -99,6 +99,8 @@ type usablePeriod struct {
 	isDamaged atomic.Bool
 	// incompleteRescan is the result of the latest rescan. It is nil if there was none, or if it matched the digest.
 	incompleteRescan atomic.Pointer[incompleteRescan]
+	// catchUpIndex is the store's last command at the first collectSuperseded of the period, or 0. Only that uses it.
+	catchUpIndex uint64
 }
 
 // GetID returns the store's ID.
@@ -161,6 +163,8 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	report.CopiedBytes, report.HasFullCoverage = state.Summary.GetLogicalBytes(), keyrange.IsFull(state.Coverage)
 	if c.GetStore() == store && !c.isFoundDamaged(store) && state.Repair == nil && state.AppliedIndex > 0 {
 		report.State = state
+	} else if c.isOutdatedCopy(store, state) {
+		report.OutdatedState = state
 	}
 	if store.FillReport(request, report); report.State == nil || state.PendingRescanCount > 0 {
 		report.ReadBackIndex = 0
@@ -317,12 +321,12 @@ func (c *StoreReplica) step() error {
 		err := c.runRepair()
 		if c.getOpenStore() == nil {
 			// No peer could replace the store, so the next step tries to open it again.
-			c.isHistoryChecked = false
+			c.isHistoryChecked.Store(false)
 			c.isDamaged.Store(false)
 		}
 		return err
 	}
-	if !c.isHistoryChecked {
+	if !c.isHistoryChecked.Load() {
 		c.checkHistory(store)
 		return nil
 	}

@@ -61,23 +61,6 @@ func (c *StoreReplica) openUncheckedView() (View, error) {
 	return nil, c.newUnavailableError()
 }
 
-// openOutdatedView returns a view of a store whose repair has changed nothing yet, so that it is still exact at its
-// applied index. The peers that the repair waits for may need its records first.
-func (c *StoreReplica) openOutdatedView() (View, error) {
-	if local := c.describeLocal(); local.State == nil || local.IsDigestRefuted {
-		return nil, c.newUnavailableError()
-	}
-	view, err := c.openUncheckedView()
-	if err != nil {
-		return nil, err
-	}
-	if state := view.GetState(); state.Repair != nil || state.IsDisputed || state.AppliedIndex == 0 {
-		view.Close()
-		return nil, c.newUnavailableError()
-	}
-	return view, nil
-}
-
 // lockedView holds mutex until it is closed.
 type lockedView struct {
 	View

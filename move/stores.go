@@ -150,7 +150,7 @@ func (r *Replica) collectFiles(ctx context.Context, isCatalogCurrent bool) error
 			notify.Wake(existing.wake)
 		} else {
 			existing.flushAppliedFiles(store, storemachine.UnflushedFileTimeout)
-			existing.collectSuperseded()
+			existing.collectSuperseded(isCatalogCurrent)
 		}
 	}
 	isIdle := func(id uint64) bool {
@@ -169,6 +169,8 @@ type Status struct {
 	// TruncatedIDs holds those of LaggingIDs whose last command has been truncated from the log, or that have
 	// flushed their commands through DurableIndex and only await their verification.
 	TruncatedIDs []uint64
+	// RepairingIDs holds those of LaggingIDs that are under repair.
+	RepairingIDs []uint64
 }
 
 // GetStatus returns the status, given an index through which Apply has received every entry.
@@ -183,6 +185,9 @@ func (r *Replica) GetStatus(enqueuedIndex uint64) Status {
 			if isReliable || existing.areCommandsTruncated() {
 				status.TruncatedIDs = append(status.TruncatedIDs, existing.id)
 			}
+		}
+		if existing.isRepairing.Load() {
+			status.RepairingIDs = append(status.RepairingIDs, existing.id)
 		}
 		if isReliable {
 			status.DurableIndex = min(status.DurableIndex, durableIndex)
@@ -217,15 +222,17 @@ func (r *Replica) SkipTruncatedCommands(lastIndexes map[uint64]uint64) {
 		if existing.truncatedIndex.Store(lastIndex); !existing.HasApplied(lastIndex) {
 			existing.dropCommands(lastIndex)
 		}
+		existing.withMachine(func(machine *storemachine.Machine) { machine.ForgetCommands(lastIndex) })
 	}
 }
 
 // SkipCommandsUnderRepair removes the commands through lastIndexes from the queues of the copies that are under
-// repair, whose repairs then end at or after those indexes. It bounds the queues while the log cannot be truncated.
+// repair, whose repairs then end at or after those indexes if a peer has a current copy. It bounds the queues while
+// the log cannot be truncated.
 func (r *Replica) SkipCommandsUnderRepair(lastIndexes map[uint64]uint64) {
 	for id, lastIndex := range lastIndexes {
 		if existing := r.GetCopy(id); existing != nil && existing.isRepairing.Load() {
-			existing.dropCommands(lastIndex)
+			existing.withMachine(func(machine *storemachine.Machine) { machine.RemoveAppliedCommands(lastIndex) })
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (m *Member) getOwnStatus() *clusterpb.ReplicaStatus {
 	defer m.mutex.Unlock()
 	status.DurableIndex, status.LaggingStoreIds, status.FlushIndex =
 		stores.DurableIndex, stores.LaggingIDs, m.flushIndex
-	status.TruncatedStoreIds = stores.TruncatedIDs
+	status.TruncatedStoreIds, status.RepairingStoreIds = stores.TruncatedIDs, stores.RepairingIDs
 	return status
 }
 

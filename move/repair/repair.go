@@ -45,8 +45,8 @@ type Local struct {
 	Peers *clusterpb.GroupAddress
 	// State is the copy's state; nil if the copy is damaged.
 	State *clusterpb.StoreState
-	// RequiredIndex is the index from which the replica's log can continue.
-	RequiredIndex uint64
+	// RequiredIndex is the index from which the replica's queue can continue, and ReplayIndex the one from which its log can.
+	RequiredIndex, ReplayIndex uint64
 	// IsDigestRefuted is as in storemachine.Machine.
 	IsDigestRefuted bool
 	// HasSuperseded is true while the host keeps the copy that this one replaces. AvailableBytes is then the disk
@@ -67,6 +67,8 @@ type Repair struct {
 	// peerState is the newest peer state seen. Coverage only grows with the log index, so it
 	// contains the coverage of every older state.
 	peerState *clusterpb.StoreState
+	// outdatedReport is nil unless the only exporter is an outdated copy. peerState is then that copy's.
+	outdatedReport *clusterpb.StoreReport
 	// finishState is the snapshot of the change batch that was applied last; nil if chunks followed.
 	finishState              *clusterpb.StoreState
 	finishExporter           clusterpb.PeerAddress
@@ -121,11 +123,15 @@ func (r *Repair) Step(local Local) (isDone bool) {
 		r.calls.Now.Sub(r.calls.GetLatestProgressTime())) > StallTimeout {
 		return true
 	}
-	r.WaitReason = ""
 	r.peers.Step(local.Peers.ListAddresses())
 	position := getPosition(local)
 	exporters := r.listExporters(local.RequiredIndex, position.MinIndex)
 	position.MinIndex = max(position.MinIndex, r.peerState.GetAppliedIndex())
+	var outdatedPeer *transfer.WatchedReplica
+	outdatedPeer, r.WaitReason = r.selectOutdatedPeer(local.ReplayIndex)
+	if r.useOutdatedPeer(outdatedPeer); outdatedPeer != nil {
+		exporters, position.MinIndex = []clusterpb.PeerAddress{outdatedPeer.Address}, r.peerState.AppliedIndex
+	}
 	if r.isCovered(position) || r.isNearFloor(position) {
 		position.WrittenBytesPerSecond = r.peers.GetNewestReport().GetWrittenBytesPerSecond()
 	}

@@ -56,7 +56,7 @@ func (r *Repair) recordMismatch(local Local, exporter clusterpb.PeerAddress) {
 // continue.
 func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress) (isBusy bool) {
 	isUnusable := r.hasMinorityDigest || local.State.GetAppliedIndex() == 0 && local.State.GetRepair() == nil
-	lacksChanges := r.session.AreAllBelowFloor(exporters)
+	lacksChanges := r.session.AreAllBelowFloor(exporters) || r.isAheadOfOutdatedCopy(local)
 	if r.changesLostAt = cmp.Or(r.changesLostAt, r.calls.Now); !lacksChanges {
 		r.changesLostAt = time.Time{}
 	}
@@ -91,15 +91,18 @@ func (r *Repair) startReplacementStep(request *clusterpb.ApplyRepairRequest) {
 		return
 	}
 	r.startApply(request, func(err error) {
-		r.session.AbandonAll()
-		r.session, r.finishState = transfer.NewSession(r.calls, r.session.GetConfig()), nil
+		r.resetSession()
 		r.hasMinorityDigest, r.hasStartedTransfer = r.hasMinorityDigest && err != nil, false
 	})
 }
 
-// estimateRequiredBytes returns the disk space of a full copy. A peer must be usable.
+func (r *Repair) resetSession() {
+	r.session.AbandonAll()
+	r.session, r.finishState = transfer.NewSession(r.calls, r.session.GetConfig()), nil
+}
+
+// estimateRequiredBytes returns the disk space of a full copy. There must be an exporter.
 func (r *Repair) estimateRequiredBytes() uint64 {
-	peer := r.peers.GetNewestReport()
-	summary := peer.State.Summary
-	return messagepb.GetRequiredDiskBytes(peer.StoredBytes, summary.GetLogicalBytes(), summary.GetKeyCount())
+	report, state := r.getExporterReport()
+	return messagepb.GetRequiredDiskBytes(report.StoredBytes, state.Summary.GetLogicalBytes(), state.Summary.GetKeyCount())
 }

@@ -21,6 +21,7 @@ const localIndex, peerIndex = 10, 20
 type testPeer struct {
 	downtime                                 time.Duration
 	lacksChanges, hasOtherDigest, isDisputed bool
+	isOutdated                               bool
 }
 
 // The first steps of a repair that end it or give a store up.
@@ -45,6 +46,8 @@ func (p testPeer) answerCall(request proto.Message, elapsed time.Duration) (prot
 	switch {
 	case elapsed < p.downtime:
 		return nil, errors.New("the peer is down")
+	case !isExport && p.isOutdated:
+		return &clusterpb.StoreReport{OutdatedState: state, StoredBytes: 1 << 30}, nil
 	case !isExport:
 		return &clusterpb.StoreReport{
 			State: state, StoredBytes: 1 << 30, IsDisputed: p.isDisputed,

@@ -14,9 +14,10 @@ const (
 
 // Machine is the volatile state of one copy. It is not safe for concurrent use.
 type Machine struct {
-	// queue holds every command of the store in (requiredIndex, lastIndex], in order. A store whose applied
-	// index is below requiredIndex needs repair.
+	// queue holds every command of the store in (requiredIndex, lastIndex], in order, and removed lists the earlier
+	// ones that the log can supply. A store whose applied index precedes those needs repair.
 	queue                    []Entry
+	removed                  replayList
 	requiredIndex, lastIndex uint64
 	// queuedBytes is the memory of the commands in queue.
 	queuedBytes int64
@@ -39,7 +40,7 @@ type Machine struct {
 
 // New returns the machine of a copy that needs no command up to lastIndex from the log.
 func New(lastIndex uint64) *Machine {
-	return &Machine{requiredIndex: lastIndex, lastIndex: lastIndex}
+	return &Machine{requiredIndex: lastIndex, lastIndex: lastIndex, removed: replayList{startIndex: lastIndex, endIndex: lastIndex}}
 }
 
 // Action is the kind of a Step.
@@ -78,8 +79,10 @@ func (m *Machine) GetNextStep(state *clusterpb.StoreState) Step {
 	case m.verdict == Divergent:
 		m.isDigestRefuted = true
 		return Step{Action: MarkDivergent}
-	case state.Repair != nil || state.AppliedIndex < m.requiredIndex:
+	case state.Repair != nil || state.AppliedIndex < m.GetReplayIndex():
 		return Step{Action: Repair}
+	case state.AppliedIndex < m.requiredIndex:
+		m.requeueCommands(state.AppliedIndex)
 	}
 	if m.isDigestRefuted = false; m.verdict == Undecided && state.IsDisputed {
 		m.verdict = Disputed // The dispute began before the last start.

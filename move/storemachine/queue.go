@@ -86,7 +86,10 @@ func (m *Machine) removeEntries(index uint64, getResult func(index uint64) (Writ
 	count := 0
 	for ; count < len(m.queue) && m.queue[count].Index <= index; count++ {
 		entry := &m.queue[count]
-		m.requiredIndex = max(m.requiredIndex, entry.Index)
+		if entry.Index > m.requiredIndex {
+			m.requiredIndex = entry.Index
+			m.removed.appendEntry(entry)
+		}
 		m.queuedBytes -= entry.getMemoryBytes()
 		if entry.Done != nil && getResult != nil {
 			entry.Done(getResult(entry.Index))
@@ -98,13 +101,16 @@ func (m *Machine) removeEntries(index uint64, getResult func(index uint64) (Writ
 	m.queue = m.queue[count:]
 }
 
-// RemoveAppliedCommands removes the queued commands through the store's appliedIndex. GetNextStep does so too.
+// RemoveAppliedCommands removes the queued commands through appliedIndex, which the store has applied or its repair
+// is expected to reach. GetNextStep does so too, and queues them again if the store turns out to lack them.
 func (m *Machine) RemoveAppliedCommands(appliedIndex uint64) { m.removeEntries(appliedIndex, nil) }
 
 // DropCommands removes the commands through lastIndex unapplied. If the store lacks one, it is repaired.
 func (m *Machine) DropCommands(lastIndex uint64) {
 	m.removeEntries(lastIndex, nil)
 	m.requiredIndex, m.lastIndex = max(m.requiredIndex, lastIndex), max(m.lastIndex, lastIndex)
+	m.removed.endIndex = m.requiredIndex
+	m.ForgetCommands(lastIndex)
 }
 
 // SkipMissedCommands records that the store has commands through lastIndex. If the queue did not receive them
@@ -113,6 +119,7 @@ func (m *Machine) SkipMissedCommands(lastIndex uint64) {
 	if lastIndex > m.lastIndex {
 		m.DropCommands(lastIndex)
 	}
+	m.ForgetCommands(lastIndex)
 }
 
 // ReleaseWriters ends the wait of every queued write, because a repair may replace its application.

@@ -27,7 +27,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 		InitialMembers:  metadata.InitialMembers, AcknowledgedStates: metadata.AcknowledgedStates,
 		Members: members, LeaderNodeId: r.GetLeadership().NodeID, AppliedIndex: appliedIndex,
 		DurableIndex: copies.DurableIndex, TruncatedIndex: r.truncatedIndex.Load(), LaggingStoreIds: copies.LaggingIDs,
-		TruncatedStoreIds: copies.TruncatedIDs, Pacing: r.config.Budget.GetReport(),
+		TruncatedStoreIds: copies.TruncatedIDs, RepairingStoreIds: copies.RepairingIDs, Pacing: r.config.Budget.GetReport(),
 		Node: &bulkmoverpb.NodeStatus{
 			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),

@@ -107,7 +107,7 @@ func (t *truncator) truncateLog() error {
 	for ; len(t.points) > 0; t.points = slices.Delete(t.points, 0, 1) {
 		own, oldest := r.GetStatus(), t.points[0]
 		getStatus := r.newStatusGetter(own)
-		if !IsTruncationSafe(own, t.exemptIdleStores(getStatus, oldest), oldest.index,
+		if !IsTruncationSafe(own, t.exemptIdleStores(own.Members, getStatus, oldest), oldest.index,
 			r.log.GetSizeBytes(), r.config.LogRetentionBytes) {
 			break
 		}

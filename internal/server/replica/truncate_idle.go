@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -32,12 +34,16 @@ func (t *truncator) advanceHeldIndex(members []*clusterpb.Member, getStatus cata
 }
 
 // exemptIdleStores returns getStatus, except that an owned store that is lagging also counts as truncated if it has no
-// command between heldIndex and point. enforceLogCap can give the other stores up instead.
-func (t *truncator) exemptIdleStores(getStatus catalog.StatusGetter, point truncationPoint) catalog.StatusGetter {
+// command between heldIndex and point. enforceLogCap can give the other stores up instead. A store that depends on
+// the logs is never exempt.
+func (t *truncator) exemptIdleStores(
+	members []*clusterpb.Member, getStatus catalog.StatusGetter, point truncationPoint,
+) catalog.StatusGetter {
+	dependentIDs := catalog.ListLogDependentStores(members, getStatus, point.index)
 	return func(member *clusterpb.Member) *clusterpb.ReplicaStatus {
 		status := proto.CloneOf(getStatus(member))
 		for _, id := range status.GetLaggingStoreIds() {
-			if lastIndex, isOwned := point.ownedLastIndexes[id]; isOwned && lastIndex <= t.heldIndex {
+			if lastIndex, isOwned := point.ownedLastIndexes[id]; isOwned && lastIndex <= t.heldIndex && !slices.Contains(dependentIDs, id) {
 				status.TruncatedStoreIds = append(status.TruncatedStoreIds, id)
 			}
 		}

@@ -21,7 +21,7 @@ func TestIdleStoreThatAMajorityHeldBlocksNoTruncation(t *testing.T) {
 	truncation.advanceHeldIndex(members, getStatus)
 	for lastIndex, expected := range map[uint64]bool{stoppedIndex: true, stoppedIndex + 1: false} {
 		point := truncationPoint{index: truncationIndex, ownedLastIndexes: map[uint64]uint64{storeID: lastIndex}}
-		if actual := canTruncate(members, truncation.exemptIdleStores(getStatus, point), point.index, true); actual != expected {
+		if actual := canTruncate(members, truncation.exemptIdleStores(members, getStatus, point), point.index, true); actual != expected {
 			t.Errorf("with the store's last command at index %d, the log is truncatable: %t", lastIndex, actual)
 		}
 	}

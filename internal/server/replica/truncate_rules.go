@@ -42,10 +42,12 @@ func canTruncate(members []*clusterpb.Member, getStatus catalog.StatusGetter, in
 }
 
 // canFollowPeerTruncation reports whether a peer has truncated through index. That proves that a majority is
-// durable through index, even if this replica cannot reach that majority or is not part of it.
+// durable through index, even if this replica cannot reach that majority or is not part of it. The proof ends
+// once their stores are lost.
 func canFollowPeerTruncation(own *clusterpb.ReplicaStatus, getStatus catalog.StatusGetter, index uint64) bool {
 	return slices.ContainsFunc(own.Members,
-		func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index })
+		func(member *clusterpb.Member) bool { return getStatus(member).GetTruncatedIndex() >= index }) &&
+		len(catalog.ListLogDependentStores(own.Members, getStatus, index)) == 0
 }
 
 // getPeerLogBytes returns an upper bound on how much of the log through index a peer still holds. A peer truncates

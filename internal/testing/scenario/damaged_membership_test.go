@@ -116,7 +116,7 @@ func (c *testCluster) killAndDeleteStores(nodeIDs []uint64) {
 }
 
 func TestLearnerWithTheOnlyStoreIsNotRemoved(t *testing.T) {
-	c, _, learnerID := startClusterWithOnlyAnOutdatedCopy(t)
+	c, learnerID := startClusterWithUnreachableOutdatedCopy(t)
 	if err := c.tryCommand("node remove %d", learnerID); err == nil || !strings.Contains(err.Error(), "only intact copy") {
 		t.Fatalf("node remove ended with %v; expected a refusal that names the copy", err)
 	}

@@ -74,11 +74,11 @@ func (n *node) handleRequest(c *call, respond responder) {
 	case *clusterpb.WatchStoreRequest:
 		n.watchStore(request, respond)
 	case *clusterpb.SplitRangeRequest:
-		n.readCopy(request.StoreId, 1, respond, func(local *store) {
+		n.readExporter(request.StoreId, 1, true, respond, func(local *store) {
 			respond(&clusterpb.SplitRangeResponse{Ranges: local.splitRange(request.Range)}, nil)
 		})
 	case *clusterpb.ExportRequest:
-		n.readCopy(request.StoreId, request.MinIndex, respond,
+		n.readExporter(request.StoreId, request.MinIndex, request.Priority == clusterpb.Priority_PRIORITY_REPAIR, respond,
 			func(local *store) { n.exportFile(local, request, c.reportProgress, respond) })
 	case *clusterpb.ReleaseExportRequest:
 		n.releaseExport(request.File)
@@ -147,6 +147,16 @@ func (n *node) readCopy(storeID, index uint64, respond responder, read func(*sto
 	})
 }
 
+// readExporter is readCopy, except that it also reads an outdated copy if allowsOutdated.
+func (n *node) readExporter(storeID, index uint64, allowsOutdated bool, respond responder, read func(*store)) {
+	if local := n.copies[storeID]; allowsOutdated && local.isOutdated() && local.store.state.AppliedIndex >= index {
+		n.counts["outdated copy read"]++
+		read(local.store)
+		return
+	}
+	n.readCopy(storeID, index, respond, read)
+}
+
 func (n *node) exportFile(local *store, request *clusterpb.ExportRequest, report func(uint64), respond responder) {
 	response, err := local.exportTransfer(request)
 	files := response.GetTransfer().ListStagedFiles()
@@ -196,6 +206,8 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 				report.ReadBackIndex = state.AppliedIndex // A simulated disk damages no table.
 				report.State, report.WrittenBytesPerSecond = state, local.store.writtenBytes/uint64(1+n.now/time.Second)
 				report.ChangeBacklog = local.store.measureChangeBacklog(request)
+			} else if local.isOutdated() {
+				report.OutdatedState = state
 			}
 		}
 		respond(report, nil)

@@ -161,7 +161,8 @@ func (n *node) getDurableIndex() uint64 {
 func (n *node) getStatus() *clusterpb.ReplicaStatus {
 	return &clusterpb.ReplicaStatus{
 		Members: n.members, DurableIndex: n.getDurableIndex(), TruncatedIndex: n.truncatedIndex,
-		LaggingStoreIds: n.listLaggingStores(),
+		LaggingStoreIds:   n.listLaggingStores(),
+		RepairingStoreIds: slices.DeleteFunc(n.listLaggingStores(), func(id uint64) bool { return n.copies[id].repair == nil }),
 	}
 }
 
@@ -212,6 +213,8 @@ func (n *node) truncateToCheckpoint(oldest checkpoint) bool {
 	for _, id := range listKeys(oldest.lastIndexes) {
 		if local := n.copies[id]; local.isLagging() {
 			local.dropCommands(oldest.lastIndexes[id])
+		} else if local != nil {
+			local.machine.ForgetCommands(oldest.lastIndexes[id])
 		}
 	}
 	return true

@@ -63,6 +63,11 @@ func (c *storeCopy) isLagging() bool {
 	return c != nil && (c.repair != nil || c.isWaitingForFile || c.machine.IsDisputed())
 }
 
+// isOutdated reports whether the copy, which may be nil, exports to repairs although it is not usable.
+func (c *storeCopy) isOutdated() bool {
+	return c != nil && c.repair != nil && !c.isDamaged && c.machine.IsOutdatedCopy(c.store.state)
+}
+
 // isIdle reports whether no known command can need an old staged file.
 func (c *storeCopy) isIdle() bool { return c.repair != nil || c.isUsable && c.machine.IsIdle() }
 
@@ -266,7 +271,8 @@ func (c *storeCopy) startRepair() {
 	running := repair.New(calls, repair.Config{Address: n.getPeerAddress(), StoreID: c.id})
 	c.repair = n.startMachine("repair", calls, func() bool {
 		local := repair.Local{
-			Peers: peers, RequiredIndex: c.machine.GetRequiredIndex(), IsDigestRefuted: c.machine.IsDigestRefuted(),
+			Peers: peers, RequiredIndex: c.machine.GetRequiredIndex(), ReplayIndex: c.machine.GetReplayIndex(),
+			IsDigestRefuted: c.machine.IsDigestRefuted(),
 		}
 		if !c.isDamaged {
 			local.State = c.store.state
