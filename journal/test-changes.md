@@ -141,3 +141,8 @@ The client no longer works with nodes of the first two releases, so three tests 
 `TestFirstBatchesCarryTheFenceOfTheWritersCreation`.
 
 `TestKnownIssueNewClientJoinsTheClusterThatReusesAllOfItsEndpoints` became `TestPlaintextClientBeyondLoopbackNeedsAClusterID`.
+
+## Repair from an outdated copy
+
+`TestKnownIssueOutdatedCopySuppliesNoRepair` became `TestOutdatedCopyAndLogsRestoreLostStores`. `TestLearnerWithTheOnlyStoreIsNotRemoved` shared its
+set-up, in which the voters now get stores by themselves. It therefore also truncates their logs past the learner's store. Its check is unchanged.
