@@ -12,7 +12,6 @@ import (
 
 func TestSnapshotTokenIsValidOnlyForItsRoleAtEveryNode(t *testing.T) {
 	c := startCluster(t, localcluster.Config{GroupCount: 1, TLS: true})
-	requireSuccess(t, c.addClientFlags("partition", "create", "p", "--group", "1")...)
 	request := &bulkmoverpb.SnapshotRequest{Partition: "p"}
 	for _, step := range []struct {
 		role          security.Role
