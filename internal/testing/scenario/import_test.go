@@ -61,6 +61,12 @@ func (p *batchHoldingProxy) AdvanceFence(
 	return bulkmoverpb.NewKVClient(p.upstream).AdvanceFence(ctx, request)
 }
 
+func (p *batchHoldingProxy) GetWritePosition(
+	ctx context.Context, request *bulkmoverpb.GetWritePositionRequest,
+) (*bulkmoverpb.GetWritePositionResponse, error) {
+	return bulkmoverpb.NewKVClient(p.upstream).GetWritePosition(ctx, request)
+}
+
 func (p *batchHoldingProxy) Batch(
 	ctx context.Context, request *bulkmoverpb.BatchRequest,
 ) (*bulkmoverpb.WriteResponse, error) {
