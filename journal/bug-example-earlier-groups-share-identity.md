@@ -53,3 +53,13 @@ members are upgraded at once, the whole group waits with it (`TestKnownIssueLagg
 Each term needs one more sync, and the first start after the upgrade reads the whole log.
 A peer that still runs an earlier release reports no times, so a node whose peers all do is not checked. kv/known_issue_test.go shows this, and the groups in separate networks.
 A member that runs a430dd1 with identity 0, and reboots, takes its upgraded peers for another group, and waits until it is upgraded too.
+
+## Replaced by a group token
+
+The comparison of times was a guess in two cases, and an outage in a third. It is deleted, with the estimated vote floor for peers of earlier releases.
+A log with entries and no identity now does not start, and a peer that reports no identity counts as absent. The operator stores the identity, as
+the group token, with `-set-group-token`. Logs that already have an identity keep it and need no step.
+
+The first design was a flag of every start, like etcd's cluster token. It was rejected before it was built: the flag belongs to the process, so a wrong
+directory that is mounted at the upgrade would adopt it. A separate command binds the token to the directory, once, while its node is stopped.
+The cost is a stop of the whole group for an upgrade from the first two releases. The example lost about 130 lines.

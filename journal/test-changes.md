@@ -146,3 +146,8 @@ The client no longer works with nodes of the first two releases, so three tests 
 
 `TestKnownIssueOutdatedCopySuppliesNoRepair` became `TestOutdatedCopyAndLogsRestoreLostStores`. `TestLearnerWithTheOnlyStoreIsNotRemoved` shared its
 set-up, in which the voters now get stores by themselves. It therefore also truncates their logs past the learner's store. Its check is unchanged.
+
+The example's group token replaced its comparison of entry times, so the four tests of that comparison went with it. The two expected failures
+`TestKnownIssueUpgradedLog…` became `TestLogWithoutAGroupTokenNeedsTheOperator` and `TestPeerWithoutAGroupTokenIsNotCounted`, and the third became
+`TestGroupWithALaggingMemberIsUpgradedAtOnce`. `TestDirectoryOfAnEarlierReleaseJoinsOnlyItsOwnGroup` keeps its checks, and sets the tokens.
+`TestMembersAgreeOnAnIdentityOnlyWithinOneGroup` draws stored identities instead of entry times.

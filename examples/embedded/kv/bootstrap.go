@@ -78,7 +78,7 @@ func (n *Node) formGroup(transport *guardedTransport, snapshots raft.SnapshotSto
 	}
 	marker := n.Log.marker
 	if err == nil {
-		err = errors.Join(n.storeGroupIdentity(transport), marker.setCompletePosition(transport.estimatedFloor), writeBirthMarker(n.Config))
+		err = errors.Join(n.storeGroupIdentity(transport), marker.markComplete(), writeBirthMarker(n.Config))
 	}
 	if err == nil && stored.Term == 0 {
 		err = bootstrap()
@@ -247,9 +247,9 @@ func (n *Node) formatAcceptanceSteps() string {
 // restrictVotes makes the node vote as if its log, which ends at last, held everything that the marker covers.
 func (n *Node) restrictVotes(transport *guardedTransport, last logPosition) error {
 	floor := n.Log.marker.getState()
-	if transport.voteFloor = getLaterPosition(floor.Last, transport.estimatedFloor); last.isBefore(transport.voteFloor) {
+	if transport.voteFloor = floor.Last; last.isBefore(transport.voteFloor) {
 		message := fmt.Sprintf("this node's log ends at %+v and may be an old copy, so it supports only a leader whose "+
-			"log reaches %+v. Start all members. If no leader is elected, restart them all with this release. If that fails "+
+			"log reaches %+v. Start all members. If no leader is elected, restart them all. If that fails "+
 			"too, and you accept the loss of the later writes, stop them all, give each that cannot start a copy of this node's "+
 			"directory, %s", last, transport.voteFloor, n.formatAcceptanceSteps())
 		if len(n.Config.Members) == 1 { // It would elect itself without a call.
@@ -281,9 +281,9 @@ func (n *Node) pollPeers(transport *guardedTransport, reason string, checkState 
 				continue
 			}
 			if state, err := transport.requestState(member.GetRaftServer(), logPosition{}); err == nil {
-				if own := transport.identity.Load(); !own.IsProposal && !state.isOfGroup(own.GroupIdentity) {
+				if own := transport.identity.Load(); !own.IsProposal && state.GroupIdentity != own.GroupIdentity {
 					if pollCount%pollsPerMessage == 0 && !state.IsProposal {
-						log.Printf(otherGroupFormat, member.ID)
+						log.Printf(otherGroupFormat, member.ID, state.GroupIdentity, own.GroupIdentity)
 					}
 				} else if isAccepted, isFinal := checkState(state); isFinal {
 					return

@@ -56,6 +56,8 @@ type Config struct {
 	// SnapshotEntries is the number of log entries between snapshots, and the number that a snapshot leaves in the log.
 	SnapshotEntries uint64
 	ElectionTimeout time.Duration
+	// NewGroupToken, unless 0, asks for SetGroupToken instead of a start of the node.
+	NewGroupToken uint64
 }
 
 func (c Config) getPersistentMarkerPath() string {
@@ -79,6 +81,7 @@ func ParseConfig(flags *flag.FlagSet, arguments []string) (config Config, err er
 		"a directory that survives a reboot, and is not restored together with -directory")
 	flags.Uint64Var(&config.SnapshotEntries, "snapshot-entries", 8192, "the log entries between snapshots")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "the Raft election timeout")
+	flags.Uint64Var(&config.NewGroupToken, "set-group-token", 0, "stores this group token in a log that has none, and exits")
 	if err := flags.Parse(arguments); err != nil {
 		return config, err
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/netip"
 	"strings"
@@ -93,35 +92,36 @@ func storeEarlierLog(t *testing.T, node *Node, group raft.Configuration) {
 	})))
 }
 
-func TestLogOfAnEarlierReleaseWithOtherMembersIsRefused(t *testing.T) {
-	node := openTestNode(t, t.TempDir())
-	storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "4", Address: "127.0.0.1:1"}}})
-	if err := node.joinGroup(); err == nil || !strings.Contains(err.Error(), "another group") {
-		t.Errorf("joinGroup returned %v, expected a refusal", err)
-	}
-}
-
-// Two clusters with the same IDs can have leaders in the same term at the same time.
-func TestOverlapWithAGroupAtOtherAddressesGivesNoIdentity(t *testing.T) {
-	node, state := openTestNode(t, t.TempDir()), newRunningState(7)
-	storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "1", Address: "127.0.0.1:1"}, {ID: "2", Address: "127.0.0.1:2"}}})
-	state.TermSpans = termSpans{2: {10, 30}}
-	peer := addFakePeer(t, node, state)
-	result := startWaitingJoin(t, node, peer)
-	state.TermSpans = termSpans{2: {20, 30}} // The same entry is a proof at any address.
-	peer.state.Store(new(state))
-	requireNoError(t, <-result)
-}
-
-// Upgraded peers without an identity would otherwise adopt that of a group which has run beside theirs.
-func TestLogWithAnIdentityReportsItsOwnGroup(t *testing.T) {
-	node := openTestNode(t, t.TempDir())
-	requireNoError(t, node.Log.Set(groupIdentityKey, binary.BigEndian.AppendUint64(nil, 7)))
-	storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "1", Address: "127.0.0.1:1"}}})
-	for id, expected := range map[raft.ServerID]string{"1": "127.0.0.1:1", "4": "another group"} {
-		group := raft.Configuration{Servers: []raft.Server{{ID: id, Address: "127.0.0.1:2"}}}
-		if result := fmt.Sprint(node.readGroupAddresses(raft.NewInmemSnapshotStore(), group)); !strings.Contains(result, expected) {
-			t.Errorf("with the member ID %s, the result is %s, expected %q", id, result, expected)
+func TestLogWithOtherMembersIsRefused(t *testing.T) {
+	for _, identity := range []uint64{0, 7} {
+		node := openTestNode(t, t.TempDir())
+		requireNoError(t, node.Log.writeGroupIdentity(identity))
+		storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "4", Address: "127.0.0.1:1"}}})
+		if err := node.joinGroup(); err == nil || !strings.Contains(err.Error(), "another group") {
+			t.Errorf("with identity %d, joinGroup returned %v, expected a refusal", identity, err)
 		}
 	}
+}
+
+func TestLogWithoutAGroupTokenNeedsTheOperator(t *testing.T) {
+	node := openTestNode(t, t.TempDir())
+	storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "1", Address: "127.0.0.1:1"}, {ID: "2", Address: "127.0.0.1:2"}}})
+	addFakePeer(t, node, newRunningState(7))
+	if err := node.joinGroup(); err == nil || !strings.Contains(err.Error(), "-set-group-token") {
+		t.Errorf("joinGroup returned %v, expected a refusal that names the flag", err)
+	}
+}
+
+func TestPeerWithoutAGroupTokenIsNotCounted(t *testing.T) {
+	node := openTestNode(t, t.TempDir())
+	requireNoError(t, node.Log.writeGroupIdentity(7))
+	storeEarlierLog(t, node, raft.Configuration{Servers: []raft.Server{{ID: "1", Address: "127.0.0.1:1"}, {ID: "2", Address: "127.0.0.1:2"}}})
+	state := newRunningState(0)
+	state.Last = logPosition{2, 2}
+	peer := addFakePeer(t, node, state)
+	result := startWaitingJoin(t, node, peer)
+	upgraded := state
+	upgraded.GroupIdentity = 7
+	peer.state.Store(&upgraded)
+	requireNoError(t, <-result)
 }

@@ -27,7 +27,6 @@ type LogStore struct {
 	// electionStateMutex serializes the calls of setValues.
 	electionStateMutex *sync.Mutex
 	marker             *syncMarker
-	spans              *spanRecorder
 	// isEndDeleted is true from a deletion of the last entry until the next append.
 	isEndDeleted *atomic.Bool
 }
@@ -53,13 +52,7 @@ func (s LogStore) StoreLogs(entries []*raft.Log) error {
 		stored[index] = new(*entry)
 		stored[index].Extensions = computeChecksum(entry)
 	}
-	var err error
-	if s.spans.addEntries(entries...) {
-		err = s.storeSpans()
-	}
-	if err == nil {
-		err = s.BoltStore.StoreLogs(stored)
-	}
+	err := s.BoltStore.StoreLogs(stored)
 	if len(entries) == 0 || err != nil && !s.isEndDeleted.Load() {
 		return err
 	}

@@ -89,7 +89,7 @@ func (c *suffixCopier) fetchSuffix(member Member) []*raft.Log {
 	var replaced logPosition // It follows previous in this log.
 	for previous := c.last; ; {
 		state, err := c.transport.requestState(member.GetRaftServer(), previous)
-		if err != nil || !state.isOfGroup(c.transport.identity.Load().GroupIdentity) {
+		if err != nil || state.GroupIdentity != c.transport.identity.Load().GroupIdentity {
 			return nil
 		}
 		isLater := state.LastTerm > c.last.Term

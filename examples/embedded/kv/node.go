@@ -48,27 +48,9 @@ func OpenNode(config Config) (*Node, error) {
 		return nil, err
 	}
 	// The log comes first, because its lock keeps a second process from the database's files.
-	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, Timeout: time.Second}
-	path := filepath.Join(config.Directory, logFileName)
-	if err := checkMetaPages(path); err != nil { // Opening the log would overwrite a damaged one.
-		return nil, fmt.Errorf("the log is damaged: %w. %s", err, replacementSteps)
-	}
-	entries, err := raftboltdb.New(raftboltdb.Options{Path: path, BoltOptions: options})
+	log, err := openLog(config)
 	if err != nil {
-		return nil, fmt.Errorf("open and lock the log in %s: %w", config.Directory, err)
-	}
-	log := LogStore{
-		BoltStore: entries, electionStateMutex: &sync.Mutex{}, marker: &syncMarker{}, spans: &spanRecorder{spans: termSpans{}},
-		isEndDeleted: &atomic.Bool{},
-	}
-	if log.endFile, err = os.OpenFile(path+".end", os.O_CREATE|os.O_RDWR, 0o600); err != nil {
-		return nil, errors.Join(err, entries.Close())
-	}
-	if err := log.checkEnd(); err != nil {
-		return nil, errors.Join(fmt.Errorf("the log is damaged: %w. %s", err, replacementSteps), log.Close())
-	}
-	if err := log.initializeElectionState(); err != nil {
-		return nil, errors.Join(err, log.Close())
+		return nil, err
 	}
 	node := &Node{Config: config, Log: log}
 	// A damaged database ends the process, so the peers get this node's state first. A node without a log must instead
@@ -86,6 +68,33 @@ func OpenNode(config Config) (*Node, error) {
 		return nil, errors.Join(err, log.Close())
 	}
 	return node, nil
+}
+
+// openLog opens, locks and verifies the log in config.Directory.
+func openLog(config Config) (LogStore, error) {
+	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, Timeout: time.Second}
+	path := filepath.Join(config.Directory, logFileName)
+	if err := checkMetaPages(path); err != nil { // Opening the log would overwrite a damaged one.
+		return LogStore{}, fmt.Errorf("the log is damaged: %w. %s", err, replacementSteps)
+	}
+	entries, err := raftboltdb.New(raftboltdb.Options{Path: path, BoltOptions: options})
+	if err != nil {
+		return LogStore{}, fmt.Errorf("open and lock the log in %s: %w", config.Directory, err)
+	}
+	log := LogStore{
+		BoltStore: entries, electionStateMutex: &sync.Mutex{}, marker: &syncMarker{},
+		isEndDeleted: &atomic.Bool{},
+	}
+	if log.endFile, err = os.OpenFile(path+".end", os.O_CREATE|os.O_RDWR, 0o600); err != nil {
+		return LogStore{}, errors.Join(err, entries.Close())
+	}
+	if err := log.checkEnd(); err != nil {
+		return LogStore{}, errors.Join(fmt.Errorf("the log is damaged: %w. %s", err, replacementSteps), log.Close())
+	}
+	if err := log.initializeElectionState(); err != nil {
+		return LogStore{}, errors.Join(err, log.Close())
+	}
+	return log, nil
 }
 
 // GetRaftServer returns Raft's name and address for m.
@@ -123,7 +132,7 @@ func (n *Node) joinGroup() error {
 	for _, member := range n.Config.Members {
 		group.Servers = append(group.Servers, member.GetRaftServer())
 	}
-	if transport.groupAddresses, err = n.readGroupAddresses(files, group); err != nil {
+	if err := n.checkStoredMembers(files, group); err != nil {
 		return err
 	}
 	snapshots := checkedSnapshotStore{files, group}

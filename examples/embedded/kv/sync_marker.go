@@ -50,8 +50,8 @@ type syncMarker struct {
 	file, persistentFile *os.File
 	// groupIdentity follows content in file.
 	groupIdentity uint64
-	// Once content reaches completePosition, it covers all earlier runs of the node. Only then is it written.
-	completePosition *logPosition
+	// isComplete is true once content covers all earlier runs of the node. Only then is it written.
+	isComplete bool
 }
 
 // openFile returns the state that an earlier run has left, or nil if there is none. Unless groupIdentity is nil, it
@@ -103,15 +103,15 @@ func (m *syncMarker) raiseState(reached syncedState) error {
 	return m.writeFile()
 }
 
-func (m *syncMarker) setCompletePosition(position logPosition) error {
+func (m *syncMarker) markComplete() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.completePosition = &position
+	m.isComplete = true
 	return m.writeFile()
 }
 
 func (m *syncMarker) writeFile() error {
-	if m.completePosition == nil || m.content.State.Last.isBefore(*m.completePosition) {
+	if !m.isComplete {
 		return nil
 	}
 	encoded, err := binary.Append(nil, binary.BigEndian, m.content)

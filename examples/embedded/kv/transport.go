@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/hashicorp/raft"
@@ -17,9 +18,6 @@ type guardedTransport struct {
 	*raft.NetworkTransport
 	marker *syncMarker
 	calls  chan raft.RPC
-	// estimatedFloor is at or after the end of the log of each peer of an earlier release. It may be a position that
-	// no log has, so it is neither stored nor passed on.
-	estimatedFloor logPosition
 	// voteFloor is constant once Raft starts.
 	voteFloor     logPosition
 	isRaftRunning atomic.Bool
@@ -28,8 +26,6 @@ type guardedTransport struct {
 	// These supply the node's startupState.
 	isUnproven, isCopy, hasLostLog atomic.Bool
 	identity                       atomic.Pointer[identityState]
-	spans                          *spanRecorder
-	groupAddresses                 []raft.ServerAddress
 	serveSuffix                    func(previous logPosition) (logSuffix, error)
 }
 
@@ -75,9 +71,8 @@ func (t *guardedTransport) isBelowVoteFloor(command any) bool {
 }
 
 // requestState returns a peer's state, with a Suffix after previous unless that is zero. Raft's transport has no call
-// for that, so the request is an append of term 0, and the response has the state in its header. Raft itself, as in an
-// earlier release, rejects that request without any effect. It supplies its term and last index, which raise
-// estimatedFloor.
+// for that, so the request is an append of term 0, and the response has the state in its header. A peer that does not
+// know this request rejects it without any effect, and counts as absent.
 func (t *guardedTransport) requestState(peer raft.Server, previous logPosition) (state peerState, err error) {
 	request := &raft.AppendEntriesRequest{
 		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, PrevLogTerm: previous.Term, PrevLogEntry: previous.Index,
@@ -86,14 +81,11 @@ func (t *guardedTransport) requestState(peer raft.Server, previous logPosition) 
 	if err := t.AppendEntries(peer.ID, peer.Address, request, &response); err != nil {
 		return state, err
 	}
-	if state.memberID = peer.ID; !response.Success {
-		t.estimatedFloor = getLaterPosition(t.estimatedFloor, logPosition{response.Term, response.LastLog})
-		state.Term = response.Term
-		return state, nil
+	state.memberID = peer.ID
+	if !response.Success || json.Unmarshal(response.Addr, &state.startupState) != nil || state.GroupIdentity == 0 {
+		return state, fmt.Errorf("node %s reports no group token", peer.ID)
 	}
-	if _, err = binary.Decode(response.ID, binary.BigEndian, &state.syncedState); err == nil && len(response.Addr) > 0 {
-		err = json.Unmarshal(response.Addr, &state.startupState)
-	}
+	_, err = binary.Decode(response.ID, binary.BigEndian, &state.syncedState)
 	return state, err
 }
 
@@ -102,7 +94,7 @@ func (t *guardedTransport) encodeState(previous logPosition) (header raft.RPCHea
 	// The identity is chosen before the marker is raised, and the marker is complete before the flags are cleared.
 	state := startupState{IsUnproven: t.isUnproven.Load(), IsCopy: t.isCopy.Load(), HasLostLog: t.hasLostLog.Load()}
 	synced := t.marker.getState()
-	state.identityState = t.getIdentityState()
+	state.identityState = *t.identity.Load()
 	if previous.Index > 0 && !t.isRaftRunning.Load() {
 		state.logSuffix, err = t.serveSuffix(previous)
 	}

@@ -22,6 +22,12 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if config.NewGroupToken != 0 {
+		if err := kv.SetGroupToken(config); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	node, err := kv.OpenNode(config)
 	if err != nil {
 		log.Fatal(err)

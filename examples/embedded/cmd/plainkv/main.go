@@ -11,7 +11,11 @@ import (
 	"example.com/embedded/kv"
 )
 
-func main() { log.Fatal(runNode()) }
+func main() {
+	if err := runNode(); err != nil {
+		log.Fatal(err)
+	}
+}
 
 func runNode() error {
 	if err := kv.StartCrashMonitor(); err != nil {
@@ -20,6 +24,9 @@ func runNode() error {
 	config, err := kv.ParseConfig(flag.CommandLine, os.Args[1:])
 	if err != nil {
 		return err
+	}
+	if config.NewGroupToken != 0 {
+		return kv.SetGroupToken(config)
 	}
 	node, err := kv.OpenNode(config)
 	if err != nil {
