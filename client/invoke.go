@@ -51,6 +51,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_SetGroupDraining_FullMethodName:  kindIdempotentWrite,
 	bulkmoverpb.Admin_RemoveGroup_FullMethodName:       kindIdempotentWrite,
 	bulkmoverpb.Admin_AcceptRestore_FullMethodName:     kindWrite,
+	bulkmoverpb.Admin_RebuildGroup_FullMethodName:      kindWrite,
 	bulkmoverpb.Admin_ReplaceNode_FullMethodName:       kindIdempotentWrite,
 	bulkmoverpb.Admin_RemoveNode_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_TransferLeader_FullMethodName:    kindIdempotentWrite,

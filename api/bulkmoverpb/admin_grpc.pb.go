@@ -184,6 +184,7 @@ const (
 	Admin_SetGroupDraining_FullMethodName  = "/bulkmover.v1.Admin/SetGroupDraining"
 	Admin_RemoveGroup_FullMethodName       = "/bulkmover.v1.Admin/RemoveGroup"
 	Admin_AcceptRestore_FullMethodName     = "/bulkmover.v1.Admin/AcceptRestore"
+	Admin_RebuildGroup_FullMethodName      = "/bulkmover.v1.Admin/RebuildGroup"
 	Admin_ReplaceNode_FullMethodName       = "/bulkmover.v1.Admin/ReplaceNode"
 	Admin_RemoveNode_FullMethodName        = "/bulkmover.v1.Admin/RemoveNode"
 	Admin_TransferLeader_FullMethodName    = "/bulkmover.v1.Admin/TransferLeader"
@@ -219,6 +220,9 @@ type AdminClient interface {
 	// AcceptRestore lets a data group serve from old disks, without the writes that they lack. The group first
 	// deletes its copies of the partitions that have moved away or been dropped since.
 	AcceptRestore(ctx context.Context, in *AcceptRestoreRequest, opts ...grpc.CallOption) (*GroupStatus, error)
+	// RebuildGroup lets the voters of a data group, which must be running with empty disks, form it again without its
+	// partitions. The group's earlier disks never serve again.
+	RebuildGroup(ctx context.Context, in *RebuildGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*GroupStatus, error)
@@ -402,6 +406,16 @@ func (c *adminClient) AcceptRestore(ctx context.Context, in *AcceptRestoreReques
 	return out, nil
 }
 
+func (c *adminClient) RebuildGroup(ctx context.Context, in *RebuildGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupStatus)
+	err := c.cc.Invoke(ctx, Admin_RebuildGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GroupStatus)
@@ -462,6 +476,9 @@ type AdminServer interface {
 	// AcceptRestore lets a data group serve from old disks, without the writes that they lack. The group first
 	// deletes its copies of the partitions that have moved away or been dropped since.
 	AcceptRestore(context.Context, *AcceptRestoreRequest) (*GroupStatus, error)
+	// RebuildGroup lets the voters of a data group, which must be running with empty disks, form it again without its
+	// partitions. The group's earlier disks never serve again.
+	RebuildGroup(context.Context, *RebuildGroupRequest) (*GroupStatus, error)
 	ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error)
 	RemoveNode(context.Context, *RemoveNodeRequest) (*GroupStatus, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*GroupStatus, error)
@@ -525,6 +542,9 @@ func (UnimplementedAdminServer) RemoveGroup(context.Context, *RemoveGroupRequest
 }
 func (UnimplementedAdminServer) AcceptRestore(context.Context, *AcceptRestoreRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptRestore not implemented")
+}
+func (UnimplementedAdminServer) RebuildGroup(context.Context, *RebuildGroupRequest) (*GroupStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method RebuildGroup not implemented")
 }
 func (UnimplementedAdminServer) ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceNode not implemented")
@@ -862,6 +882,24 @@ func _Admin_AcceptRestore_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RebuildGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RebuildGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RebuildGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RebuildGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RebuildGroup(ctx, req.(*RebuildGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ReplaceNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReplaceNodeRequest)
 	if err := dec(in); err != nil {
@@ -990,6 +1028,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptRestore",
 			Handler:    _Admin_AcceptRestore_Handler,
+		},
+		{
+			MethodName: "RebuildGroup",
+			Handler:    _Admin_RebuildGroup_Handler,
 		},
 		{
 			MethodName: "ReplaceNode",

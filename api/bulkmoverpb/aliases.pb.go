@@ -74,6 +74,7 @@ type NodeAddress = messagepb.NodeAddress
 type AddGroupRequest = messagepb.AddGroupRequest
 type SetGroupDrainingRequest = messagepb.SetGroupDrainingRequest
 type AcceptRestoreRequest = messagepb.AcceptRestoreRequest
+type RebuildGroupRequest = messagepb.RebuildGroupRequest
 type RemoveGroupRequest = messagepb.RemoveGroupRequest
 type ReplaceNodeRequest = messagepb.ReplaceNodeRequest
 type RemoveNodeRequest = messagepb.RemoveNodeRequest

@@ -315,8 +315,11 @@ type GetGroupProgressRequest struct {
 	WitnessedIndexes map[uint64]uint64        `protobuf:"bytes,11,rep,name=witnessed_indexes,json=witnessedIndexes,proto3" json:"witnessed_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// With fence_reason: whether the log is known to be old or divergent, or waits for an absent voter that can show that.
 	MayLackEntries bool `protobuf:"varint,12,opt,name=may_lack_entries,json=mayLackEntries,proto3" json:"may_lack_entries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only while every node in the caller's peers runs without a log: the incarnation that they would form, and their IDs in order.
+	FormingIncarnation uint64   `protobuf:"varint,70,opt,name=forming_incarnation,json=formingIncarnation,proto3" json:"forming_incarnation,omitempty"`
+	FormingNodeIds     []uint64 `protobuf:"varint,71,rep,packed,name=forming_node_ids,json=formingNodeIds,proto3" json:"forming_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetGroupProgressRequest) Reset() {
@@ -433,6 +436,20 @@ func (x *GetGroupProgressRequest) GetMayLackEntries() bool {
 	return false
 }
 
+func (x *GetGroupProgressRequest) GetFormingIncarnation() uint64 {
+	if x != nil {
+		return x.FormingIncarnation
+	}
+	return 0
+}
+
+func (x *GetGroupProgressRequest) GetFormingNodeIds() []uint64 {
+	if x != nil {
+		return x.FormingNodeIds
+	}
+	return nil
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
@@ -463,7 +480,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xa2\x05\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xfd\x05\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -478,7 +495,9 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x12p\n" +
 	"\x11witnessed_indexes\x18\v \x03(\v2C.bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntryR\x10witnessedIndexes\x12(\n" +
-	"\x10may_lack_entries\x18\f \x01(\bR\x0emayLackEntries\x1aC\n" +
+	"\x10may_lack_entries\x18\f \x01(\bR\x0emayLackEntries\x12/\n" +
+	"\x13forming_incarnation\x18F \x01(\x04R\x12formingIncarnation\x12(\n" +
+	"\x10forming_node_ids\x18G \x03(\x04R\x0eformingNodeIds\x1aC\n" +
 	"\x15WitnessedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +

@@ -2947,6 +2947,59 @@ func (x *AcceptRestoreRequest) GetLostGroups() []uint64 {
 	return nil
 }
 
+type RebuildGroupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RebuildGroupRequest) Reset() {
+	*x = RebuildGroupRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildGroupRequest) ProtoMessage() {}
+
+func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildGroupRequest.ProtoReflect.Descriptor instead.
+func (*RebuildGroupRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RebuildGroupRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RebuildGroupRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type RemoveGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2960,7 +3013,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3025,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3038,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -3026,7 +3079,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3091,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3104,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -3102,7 +3155,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3167,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3180,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -3166,7 +3219,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3231,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3244,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -3233,7 +3286,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3298,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3337,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3349,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3386,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3398,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3456,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3468,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3801,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\x122\n" +
 	"\x15without_control_group\x18\x02 \x01(\bR\x13withoutControlGroup\x12\x1f\n" +
 	"\vlost_groups\x18\x03 \x03(\x04R\n" +
-	"lostGroups\"c\n" +
+	"lostGroups\"T\n" +
+	"\x13RebuildGroupRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"c\n" +
 	"\x12RemoveGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12'\n" +
@@ -3783,7 +3839,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12MOVE_STATE_ABORTED\x10\b2\x84\x01\n" +
 	"\tDirectory\x12:\n" +
 	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12;\n" +
-	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xf4\v\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xc2\f\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12Q\n" +
 	"\x11GetSequenceNumber\x12\x13.bulkmover.v1.Empty\x1a'.bulkmover.v1.GetSequenceNumberResponse\x12^\n" +
@@ -3803,7 +3859,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\bAddGroup\x12\x1d.bulkmover.v1.AddGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12T\n" +
 	"\x10SetGroupDraining\x12%.bulkmover.v1.SetGroupDrainingRequest\x1a\x19.bulkmover.v1.GroupStatus\x12D\n" +
 	"\vRemoveGroup\x12 .bulkmover.v1.RemoveGroupRequest\x1a\x13.bulkmover.v1.Empty\x12N\n" +
-	"\rAcceptRestore\x12\".bulkmover.v1.AcceptRestoreRequest\x1a\x19.bulkmover.v1.GroupStatus\x12J\n" +
+	"\rAcceptRestore\x12\".bulkmover.v1.AcceptRestoreRequest\x1a\x19.bulkmover.v1.GroupStatus\x12L\n" +
+	"\fRebuildGroup\x12!.bulkmover.v1.RebuildGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12J\n" +
 	"\vReplaceNode\x12 .bulkmover.v1.ReplaceNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12H\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.bulkmover.v1.RemoveNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12P\n" +
@@ -3822,7 +3879,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                         // 1: bulkmover.v1.Empty
@@ -3858,18 +3915,19 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*AddGroupRequest)(nil),               // 31: bulkmover.v1.AddGroupRequest
 	(*SetGroupDrainingRequest)(nil),       // 32: bulkmover.v1.SetGroupDrainingRequest
 	(*AcceptRestoreRequest)(nil),          // 33: bulkmover.v1.AcceptRestoreRequest
-	(*RemoveGroupRequest)(nil),            // 34: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),            // 35: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),             // 36: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),         // 37: bulkmover.v1.TransferLeaderRequest
-	nil,                                   // 38: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	nil,                                   // 39: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 40: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 41: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 42: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 43: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 44: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                         // 45: bulkmover.v1.Route
+	(*RebuildGroupRequest)(nil),           // 34: bulkmover.v1.RebuildGroupRequest
+	(*RemoveGroupRequest)(nil),            // 35: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),            // 36: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),             // 37: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),         // 38: bulkmover.v1.TransferLeaderRequest
+	nil,                                   // 39: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 40: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 41: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 42: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 43: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 44: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 45: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                         // 46: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	10, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -3880,25 +3938,25 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	15, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
 	16, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
 	11, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
-	38, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	39, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	39, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	40, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
 	12, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
 	30, // 11: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	41, // 12: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	42, // 12: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
 	14, // 13: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
 	15, // 14: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
 	16, // 15: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	43, // 16: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	44, // 16: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
 	0,  // 17: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	44, // 18: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	45, // 18: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
 	22, // 19: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
 	23, // 20: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
 	22, // 21: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
 	24, // 22: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
 	30, // 23: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
 	30, // 24: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	40, // 25: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	42, // 26: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	41, // 25: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	43, // 26: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
 	30, // 27: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
 	3,  // 28: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
 	1,  // 29: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
@@ -3917,35 +3975,37 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	26, // 42: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
 	31, // 43: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
 	32, // 44: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	34, // 45: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	35, // 45: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
 	33, // 46: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	35, // 47: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	36, // 48: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	37, // 49: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	45, // 50: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	45, // 51: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	5,  // 52: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	2,  // 53: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	8,  // 54: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	16, // 55: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	16, // 56: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	20, // 57: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 58: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	21, // 59: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	24, // 60: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	24, // 61: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	28, // 62: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	24, // 63: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	24, // 64: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	10, // 65: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 66: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 67: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	10, // 68: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	10, // 69: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 70: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 71: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	50, // [50:72] is the sub-list for method output_type
-	28, // [28:50] is the sub-list for method input_type
+	34, // 47: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	36, // 48: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	37, // 49: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	38, // 50: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	46, // 51: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	46, // 52: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	5,  // 53: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	2,  // 54: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	8,  // 55: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	16, // 56: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	16, // 57: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	20, // 58: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 59: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	21, // 60: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	24, // 61: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	24, // 62: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	28, // 63: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	24, // 64: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	24, // 65: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	10, // 66: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 67: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 68: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	10, // 69: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	10, // 70: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 71: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 72: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 73: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	51, // [51:74] is the sub-list for method output_type
+	28, // [28:51] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -3964,7 +4024,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

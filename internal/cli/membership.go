@@ -85,7 +85,7 @@ func newGroupCommand() *cobra.Command {
 	requireFlags(add, "peers")
 	cmd := &cobra.Command{Use: "group", Short: "Manage Raft groups"}
 	cmd.AddCommand(add, newGroupDrainCommand(), newGroupUndrainCommand(),
-		newGroupRemoveCommand(), newGroupAcceptRestoreCommand())
+		newGroupRemoveCommand(), newGroupAcceptRestoreCommand(), newGroupRebuildCommand())
 	return cmd
 }
 

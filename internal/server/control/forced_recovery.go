@@ -170,9 +170,13 @@ func (s *session) beginForcedRecovery(groupID, previousCount uint64, restoredNod
 		return bulkmoverpb.NewInvalid("the disks of group %d are from before and after a rebuild; use only one set",
 			groupID)
 	}
+	incarnation := slices.Collect(maps.Keys(incarnations))[0]
+	if err := checkNotSuperseded(progress, incarnation); err != nil {
+		return err
+	}
 	// Restored records have forgotten later counts, which an absent node can still have. The clock supplies an unused one.
 	restoreCount = max(restoreCount+1, uint64(max(0, time.Now().Unix())))
-	resetProgress(progress, slices.Collect(maps.Keys(incarnations))[0], restoreCount)
+	resetProgress(progress, incarnation, restoreCount)
 	progress.RestoredNodeIds = restoredNodeIDs
 	if err := s.saveProgress(progress); err != nil {
 		s.cancel()

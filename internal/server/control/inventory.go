@@ -112,7 +112,7 @@ func (s *session) waitForDirectoryValidation(ctx context.Context) (string, error
 	return "", s.checkRecordsConfirmed()
 }
 
-// checkRecordsConfirmed returns a refusal unless areRecordsConfirmed holds. It requires mutex.
+// checkRecordsConfirmed returns a refusal unless areRecordsConfirmed holds, and the records are not lost. It requires mutex.
 func (s *session) checkRecordsConfirmed() error {
 	if s.oldRecordsProof != "" {
 		return bulkmoverpb.NewInvalid("%s", s.oldRecordsProof)
@@ -120,7 +120,7 @@ func (s *session) checkRecordsConfirmed() error {
 	if groupIDs := s.listUnreportedGroups(); len(groupIDs) > 0 {
 		return bulkmoverpb.NewUnavailable("the directory is unconfirmed until %s", s.describeAwaitedReports(groupIDs))
 	}
-	return nil
+	return s.checkNoEarlierControlGroup()
 }
 
 // checkRecordsCurrent refuses a request that must not rely on old records.

@@ -51,6 +51,8 @@ type group struct {
 	otherControlNodes []*bulkmoverpb.NodeAddress
 	// duplicate is nil until another group has announced itself with this one's ID.
 	duplicate atomic.Pointer[duplicateGroup]
+	// formation is nil until the voters have asked to form the group from empty disks.
+	formation atomic.Pointer[formationRequest]
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -206,9 +208,13 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 
 // checkIncarnation returns an error unless status is from the recorded group, or from its rebuild. Only exactly the
 // recorded voters can rebuild a group: each of them has then given up its log, so the earlier group cannot continue.
+// Old records can lack the permission for that rebuild, which the nodes have checked with CheckFormation.
 func checkIncarnation(
 	status *bulkmoverpb.GroupStatus, record *clusterpb.GroupRecord, progress *clusterpb.GroupProgress,
 ) error {
+	if err := checkNotSuperseded(progress, status.Incarnation); err != nil {
+		return err
+	}
 	nodes, voters := listMembers(status), listVoters(record)
 	if status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount &&
 		!isForcedRecoveryInProgress(progress) {

@@ -23,7 +23,7 @@ const (
 	// maxAdmissionWaitReportAge is several times the interval at which a fenced node reports.
 	maxAdmissionWaitReportAge = 3 * time.Second
 	// maxSupersededIncarnations bounds the record of a group that is rebuilt again and again.
-	maxSupersededIncarnations = 16
+	maxSupersededIncarnations = 256
 )
 
 func formatProgressKey(groupID uint64) string { return fmt.Sprintf("progress/%020d", groupID) }
@@ -253,6 +253,15 @@ func (w RecorderServer) GetGroupProgress(
 	ctx context.Context, request *clusterpb.GetGroupProgressRequest,
 ) (*clusterpb.GroupProgress, error) {
 	current, err := w.Service.getConfirmedSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current.mutex.RLock()
+	err = current.checkNoEarlierControlGroup()
+	current.mutex.RUnlock()
+	if err == nil && request.FormingIncarnation != 0 {
+		err = current.recordFormationRequest(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}

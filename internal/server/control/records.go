@@ -45,6 +45,8 @@ type changeSet struct {
 	unreservedTerm uint64
 	// progress has records of the recorder, which stores most of them outside transactions.
 	progress map[uint64]*clusterpb.GroupProgress
+	// rebuiltProgress is the element of progress that replaces the recorder's record; nil if none.
+	rebuiltProgress *clusterpb.GroupProgress
 	// intent is the handle of the creation or drop that the change begins; nil if none.
 	intent *partitionIntent
 }

@@ -110,6 +110,7 @@ func (w RecorderServer) AnnounceGroup(ctx context.Context, status *bulkmoverpb.G
 	if err := current.addUnknownGroups(registry); err != nil {
 		return nil, err
 	}
+	current.recordForeignAnnouncement(status)
 	current.recorder.recordIndirectStatus(status)
 	// Commands follow the polls, so they must not be led to an abandoned history.
 	recorded := current.recorder.getLogHistory(status.Id)

@@ -73,6 +73,8 @@ type session struct {
 	joiningNodes map[*bulkmoverpb.NodeAddress]uint64
 	// oldRecordsProof describes a group with an unknown_operation_id; empty if there is none.
 	oldRecordsProof string
+	// foreignAnnouncement is zero if there was none.
+	foreignAnnouncement foreignAnnouncement
 	// outages is immutable; watchOutages replaces it.
 	outages outages
 	// changed announces each change to a record or a tracker.
@@ -234,6 +236,7 @@ func (s *session) applyChanges(changes *changeSet) {
 	defer s.mutex.Unlock()
 	s.lastID = changes.lastID
 	s.applySequenceNumbers(changes)
+	s.recorder.applyRebuiltProgress(changes.rebuiltProgress)
 	if changes.groupChanges != nil {
 		s.groupChanges = changes.groupChanges
 	}

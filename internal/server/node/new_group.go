@@ -10,19 +10,22 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/server/control"
 )
 
 // checkNewGroup implements replica.Config.CheckNewGroup. Nodes that are to replace all members of a group list only
 // each other in --peers, and would otherwise form a second, empty group with its ID.
 func (n *node) checkNewGroup(ctx context.Context) (clusterVersion uint32, err error) {
 	if n.config.Group != controlGroupID {
-		progress, err := n.getGroupProgress(ctx,
-			&clusterpb.GetGroupProgressRequest{Group: n.config.Group, NodeId: n.config.ID})
+		incarnation := n.replica.GetFormingIncarnation()
+		peerIDs := slices.Sorted(slices.Values((&clusterpb.GroupAddress{Nodes: n.config.Peers}).NewRoute().NodeIds))
+		progress, err := n.getGroupProgress(ctx, &clusterpb.GetGroupProgressRequest{
+			Group: n.config.Group, NodeId: n.config.ID, FormingIncarnation: incarnation, FormingNodeIds: peerIDs,
+		})
 		if err != nil {
 			return 0, fmt.Errorf("the control group does not answer: %w", err)
 		}
-		return max(progress.ClusterVersion, clusterpb.MinClusterVersion),
-			n.checkPeersAreMembers((&clusterpb.GroupAddress{Nodes: progress.Voters}).NewRoute().NodeIds)
+		return max(progress.ClusterVersion, clusterpb.MinClusterVersion), control.CheckFormation(progress, peerIDs, incarnation)
 	}
 	for _, address := range n.config.ControlAddresses {
 		if slices.ContainsFunc(n.config.Peers, func(peer *bulkmoverpb.NodeAddress) bool { return peer.Address == address }) {

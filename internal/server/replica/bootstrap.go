@@ -9,13 +9,14 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// formGroup bootstraps the group if every seed is up, none has ever had a log, the group does not exist on other
-// nodes, and this node has the lowest ID. The others then adopt its choice of replica IDs.
+// formGroup bootstraps the group if every seed is up, none has ever had a log, the cluster permits it, and this
+// node has the lowest ID. The others then adopt its choice of replica IDs.
 func (r *Replica) formGroup(ctx context.Context, seeds []*clusterpb.Member) (waitReason string, err error) {
 	if r.getIncarnation() != 0 || r.peers.getMembersIndex() > 0 || r.peers.restoreCount > 0 ||
 		catalog.FindMember(seeds, r.config.NodeID) == nil {
@@ -25,8 +26,7 @@ func (r *Replica) formGroup(ctx context.Context, seeds []*clusterpb.Member) (wai
 	for _, seed := range seeds {
 		replicaID := r.peers.getReplicaID()
 		if known := r.peers.getPeer(seed.NodeId); seed.NodeId != r.config.NodeID {
-			if !known.isLive || seed.NodeId < r.config.NodeID || len(known.status.NewestMembers) > 0 ||
-				known.status.RestoreCount > 0 {
+			if !known.isLive || len(known.status.NewestMembers) > 0 || known.status.RestoreCount > 0 {
 				return fmt.Sprintf("a new group forms once all of its nodes are up; waiting for node %d",
 					seed.NodeId), nil
 			}
@@ -35,6 +35,8 @@ func (r *Replica) formGroup(ctx context.Context, seeds []*clusterpb.Member) (wai
 		initialMembers = append(initialMembers,
 			&clusterpb.Member{NodeId: seed.NodeId, Address: seed.Address, ReplicaId: replicaID, Voter: true})
 	}
+	slices.SortFunc(initialMembers, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
+	// Every node checks, so that each one logs why the group does not form.
 	var clusterVersion uint32
 	if check := r.config.CheckNewGroup; check != nil {
 		callContext, cancel := context.WithTimeout(ctx, controlCallTimeout)
@@ -43,11 +45,22 @@ func (r *Replica) formGroup(ctx context.Context, seeds []*clusterpb.Member) (wai
 			return "no new group forms: " + err.Error(), notify.Sleep(ctx, joinInterval)
 		}
 	}
+	if firstID := initialMembers[0].NodeId; firstID != r.config.NodeID {
+		return fmt.Sprintf("waiting for node %d to form the group", firstID), nil
+	}
 	if waitReason := r.setInitialVersion(initialMembers, clusterVersion); waitReason != "" {
 		return waitReason, nil
 	}
-	slices.SortFunc(initialMembers, func(a, b *clusterpb.Member) int { return cmp.Compare(a.NodeId, b.NodeId) })
 	return "", r.bootstrap(initialMembers)
+}
+
+// GetFormingIncarnation returns the incarnation that formGroup would create: the replica ID of the lowest seed.
+func (r *Replica) GetFormingIncarnation() uint64 {
+	first := slices.MinFunc(r.config.Seeds, func(a, b *bulkmoverpb.NodeAddress) int { return cmp.Compare(a.Id, b.Id) })
+	if first.Id == r.config.NodeID {
+		return r.peers.getReplicaID()
+	}
+	return r.peers.getPeer(first.Id).status.GetReplicaId()
 }
 
 // bootstrap gives the log the first snapshot of a new group.

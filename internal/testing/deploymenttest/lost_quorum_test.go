@@ -81,6 +81,7 @@ func TestRecoveryFromALostMajority(t *testing.T) {
 		requireNoError(t, os.RemoveAll(node.DataDirectory))
 		requireNoError(t, c.StartNode(node.ID))
 	}
+	requireSuccess(t, c.addClientFlags("group", "rebuild", "2", "--yes")...)
 	waitUntil(t, func() error {
 		_, err := c.client.Admin().TransferLeader(newStepContext(t), &bulkmoverpb.TransferLeaderRequest{Group: 2})
 		return err

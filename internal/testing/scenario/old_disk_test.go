@@ -296,6 +296,7 @@ func TestDisksFromBeforeRebuildAreFenced(t *testing.T) {
 	// These are the steps of docs/lost-quorum.md.
 	c.applyToNodes(c.destroyNode, nodes...)
 	c.applyToNodes(c.StartNode, nodes...)
+	c.rebuildGroup(sourceGroup)
 	c.runCommand("partition drop %s --yes", records.partition)
 	records = c.newRecordSet(records.partition, sourceGroup)
 	records.putRecord("key", "new")

@@ -43,6 +43,7 @@ func TestGroupIsRebuiltAfterEmptyNodesHaveRunBesideItsSurvivor(t *testing.T) {
 			})
 		}
 		c.requireNoError(errors.Join(c.destroyNode(survivorID), c.StartNode(survivorID)))
+		c.rebuildGroup(sourceGroup)
 		c.waitUntilCurrent(sourceGroup)
 		c.runCommand("partition drop %s --yes", records.partition)
 		records = c.newRecordSet(records.partition, sourceGroup)

@@ -124,7 +124,10 @@ func (s *recoverySequence) runRound(round, rebuildRound int) {
 		s.t.Logf("rebuilding nodes %v", s.memberIDs)
 		s.applyToNodes(func(id uint64) error { return os.RemoveAll(s.getNode(id).DataDirectory) }, s.memberIDs...)
 		s.applyToNodes(s.StartNode, s.memberIDs...)
+		s.rebuildGroup(sourceGroup)
 		s.waitUntilCurrent(sourceGroup)
+		// The disks from before a rebuild cannot be restored; see TestDisksFromBeforeRebuildAreKeptAndNeverServe.
+		s.backups = nil
 	} else {
 		backup = s.backups[s.random.IntN(len(s.backups))]
 		abandonedIDs = s.restoreBackup(backup)

@@ -52,6 +52,7 @@ func TestDestinationDeletesItsCopyAfterTheSourceIsRebuilt(t *testing.T) {
 	id := c.startSlowMove("p", destinationGroup)
 	c.applyToNodes(c.destroyNode, listInitialMembers(sourceGroup)...)
 	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
+	c.rebuildGroup(sourceGroup)
 	c.waitForState(id, stateAborted)
 	c.waitForCleanUp(destinationGroup, 0)
 }
@@ -80,6 +81,7 @@ func TestCompleteCopyOutlastsRebuildOfItsSource(t *testing.T) {
 	id := c.startReadyMove("p", destinationGroup)
 	c.applyToNodes(c.destroyNode, listInitialMembers(sourceGroup)...)
 	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
+	c.rebuildGroup(sourceGroup)
 	c.waitForState(id, stateAborted)
 	time.Sleep(7 * time.Second) // The destination asks the source about the move every 5 s.
 	c.checkSalvagedCopy("p")

@@ -1,0 +1,190 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+// Empty disks look like disks that are not mounted. A registered group therefore forms only as the incarnation that its
+// GroupProgress names, and only RebuildGroup names one that has yet to form. An incarnation is the random replica ID on
+// the disk of the group's lowest node, so the permission covers no other disks. See journal/group-rebuild.md.
+
+// formationTimeout is how long RebuildGroup waits for nodes that have just been started to find each other.
+// A node that has met a survivor can first spend 5 s on an attempt to join it.
+const formationTimeout = 10 * time.Second
+
+// formationRequest is the latest request of a group's recorded voters to form it from empty disks.
+type formationRequest struct {
+	incarnation uint64
+	receivedAt  time.Time
+}
+
+func (r *formationRequest) isRecent() bool {
+	return r != nil && time.Since(r.receivedAt) < maxAdmissionWaitReportAge
+}
+
+// CheckFormation returns nil if the nodes with nodeIDs, in order, may form incarnation of a data group from empty disks.
+// progress is the answer to GetGroupProgress.
+func CheckFormation(progress *clusterpb.GroupProgress, nodeIDs []uint64, incarnation uint64) error {
+	if len(progress.Voters) == 0 {
+		return nil
+	}
+	if voterIDs := listNodeIDs(progress.Voters); !slices.Equal(voterIDs, nodeIDs) {
+		return fmt.Errorf("group %d exists on nodes %v; add this node with `bulkmover node replace` or `node add`",
+			progress.Group, voterIDs)
+	}
+	if !isRebuildPending(progress, incarnation) {
+		return errors.New(describeRebuildWait(progress.Group))
+	}
+	return nil
+}
+
+func listNodeIDs(nodes []*bulkmoverpb.NodeAddress) []uint64 {
+	return (&clusterpb.GroupAddress{Nodes: nodes}).NewRoute().NodeIds
+}
+
+// isRebuildPending reports whether incarnation is permitted, and has yet to report.
+func isRebuildPending(progress *clusterpb.GroupProgress, incarnation uint64) bool {
+	return progress.Incarnation == incarnation && progress.MembersIndex == 0 && progress.RestoreCount == 0
+}
+
+func describeRebuildWait(groupID uint64) string {
+	return fmt.Sprintf("group %[1]d has run before, and all of its nodes have empty data directories. Restart them with their volumes "+
+		"mounted. If those are lost, run 'bulkmover group rebuild %[1]d --yes', which starts the group without its partitions", groupID)
+}
+
+// checkNotSuperseded refuses the disks of an incarnation that a rebuild has replaced.
+func checkNotSuperseded(progress *clusterpb.GroupProgress, incarnation uint64) error {
+	if slices.Contains(progress.SupersededIncarnations, incarnation) {
+		return bulkmoverpb.NewInvalid("the disks of group %d are from before its rebuild, and can never serve again; "+
+			"'bulkmover node export' saves their partitions", progress.Group)
+	}
+	return nil
+}
+
+// recordFormationRequest precedes the answer to a request with a forming_incarnation.
+func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb.GetGroupProgressRequest) error {
+	target, err := s.getGroup(request.Group)
+	if err != nil {
+		// Old records can lack the group until the polls bring a registry. Groups that do not answer delay no new group.
+		_, _ = s.waitForDirectoryValidation(ctx)
+		return checkNotInterrupted(ctx)
+	}
+	if !slices.Equal(listNodeIDs(listVoters(s.getGroupRecord(target))), request.FormingNodeIds) {
+		return nil
+	}
+	if previous := target.formation.Swap(&formationRequest{request.FormingIncarnation, time.Now()}); !previous.isRecent() &&
+		!isRebuildPending(s.recorder.getProgress(target.id), request.FormingIncarnation) {
+		s.Logger.Error(describeRebuildWait(target.id))
+	}
+	return nil
+}
+
+// RebuildGroup lets the voters of a data group, which run with empty disks, form it again. It returns once the group
+// serves. The group's earlier disks never serve again.
+func (s *Service) RebuildGroup(
+	ctx context.Context, request *bulkmoverpb.RebuildGroupRequest,
+) (*bulkmoverpb.GroupStatus, error) {
+	return runOrderedAction(ctx, s, "RebuildGroup", formatProgressKey(request.Group), request, (*orderedAction).rebuildGroup)
+}
+
+func (a *orderedAction) rebuildGroup(
+	ctx context.Context, request *bulkmoverpb.RebuildGroupRequest,
+) (*bulkmoverpb.GroupStatus, error) {
+	if request.Group == controlGroupID {
+		return nil, bulkmoverpb.NewInvalid("group 0 is the control group, and only a data group can be rebuilt; see docs/lost-quorum.md")
+	}
+	target, err := a.getGroup(request.Group)
+	if err != nil {
+		return nil, err
+	}
+	a.mutex.RLock()
+	isRepeated := a.sequenceNumber != 0 && a.isRepeated()
+	a.mutex.RUnlock()
+	if !isRepeated {
+		if err := a.permitRebuild(ctx, target); err != nil {
+			return nil, err
+		}
+	}
+	if err := a.waitForRebuild(ctx, target); err != nil {
+		return nil, err
+	}
+	return a.getFreshStatus(ctx, target), nil
+}
+
+// permitRebuild stores the permission in one write with the request's sequence number, so a request grants at most one.
+func (a *orderedAction) permitRebuild(ctx context.Context, target *group) error {
+	incarnation, err := a.waitForFormationRequest(ctx, target)
+	if err != nil {
+		return err
+	}
+	return a.commitChanges(func(changes *changeSet) error {
+		progress := proto.CloneOf(a.recorder.getProgress(target.id))
+		if a.isRepeated() || progress.Incarnation == incarnation {
+			return nil
+		}
+		if err := cmp.Or(a.checkDataGroup(target.id), checkNotSuperseded(progress, incarnation)); err != nil {
+			return err
+		}
+		resetProgress(progress, incarnation, 0)
+		changes.progress[target.id], changes.rebuiltProgress = progress, progress
+		return nil
+	})
+}
+
+// waitForFormationRequest returns the incarnation that target's voters ask to form after the start of the call. An earlier
+// request can be from before their volumes were mounted.
+func (s *session) waitForFormationRequest(ctx context.Context, target *group) (incarnation uint64, err error) {
+	for startTime := time.Now(); time.Since(startTime) < formationTimeout; {
+		if request := target.formation.Load(); request != nil && request.receivedAt.After(startTime) {
+			return request.incarnation, nil
+		}
+		if poll := target.getLatestPoll(); poll.hasLeader && poll.startTime.After(startTime) {
+			return 0, bulkmoverpb.NewInvalid("group %d has a leader, so it needs no rebuild", target.id)
+		}
+		notify.Wake(target.wakeup)
+		if notify.Sleep(ctx, retryInterval) != nil {
+			return 0, checkNotInterrupted(ctx)
+		}
+	}
+	return 0, bulkmoverpb.NewInvalid("the nodes of group %d do not wait for a rebuild; first start all of %s with empty data "+
+		"directories, and with exactly those nodes as their peers", target.id, formatNodes(listVoters(s.getGroupRecord(target))))
+}
+
+// waitForRebuild returns once the recorded incarnation of target has answered a poll.
+func (s *session) waitForRebuild(ctx context.Context, target *group) error {
+	ctx, cancel := s.newCallContext(ctx, restoreTimeout)
+	defer cancel()
+	for {
+		if target.waitForPoll(ctx, time.Now()).isAnswered && !s.getOutages().includes(target.id) {
+			return nil
+		}
+		if notify.Sleep(ctx, retryInterval) == nil {
+			continue
+		}
+		const format = "the rebuild of group %d is permitted for the disks that were running; it completes once all of them are up"
+		if s.ctx.Err() != nil {
+			return newOutcomeUnknown(format, target.id) // The client asks the next leader.
+		}
+		return newDeferredByOutage(format, target.id)
+	}
+}
+
+// applyRebuiltProgress replaces a group's record by progress, which is durable. It does nothing for nil.
+func (w *progressRecorder) applyRebuiltProgress(progress *clusterpb.GroupProgress) {
+	if progress != nil {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.progress[progress.Group], w.saved[progress.Group] = progress, progress
+	}
+}
