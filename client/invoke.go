@@ -48,6 +48,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_UpdateMove_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_CancelMove_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_AddGroup_FullMethodName:          kindIdempotentWrite,
+	bulkmoverpb.Admin_FinalizeUpgrade_FullMethodName:   kindIdempotentWrite,
 	bulkmoverpb.Admin_SetGroupDraining_FullMethodName:  kindIdempotentWrite,
 	bulkmoverpb.Admin_RemoveGroup_FullMethodName:       kindIdempotentWrite,
 	bulkmoverpb.Admin_AcceptRestore_FullMethodName:     kindWrite,

@@ -1,6 +1,8 @@
 package move
 
 import (
+	"fmt"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -9,6 +11,16 @@ import (
 func (r *Replica) GetClusterVersion() (version uint32) {
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { version = current.GetClusterVersion() })
 	return version
+}
+
+// applyToCatalog requires catalogMutex.
+func (r *Replica) applyToCatalog(entry Entry) (catalog.Effect, error) {
+	if err := catalog.CheckKnownCommand(entry.Command); err != nil {
+		panic(fmt.Errorf("apply log index %d: %w", entry.Index, err))
+	}
+	effect, err := r.catalog.Apply(entry.Index, entry.Command)
+	r.config.ActiveVersion.Raise(r.catalog.GetClusterVersion())
+	return effect, err
 }
 
 // checkCommandVersion is Catalog.CheckCommandVersion at the leader. Another member leaves the refusal to Group.Propose.

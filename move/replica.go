@@ -38,6 +38,8 @@ type Config struct {
 	Budget   *pacing.Budget
 	Logger   *slog.Logger
 
+	// ActiveVersion, unless it is nil, is raised to the catalog's cluster version before any caller can see that.
+	ActiveVersion *clusterpb.ActiveVersion
 	// Mover tunes the moves. New sets its Address, and a FreezeTimeout of 0 selects 500 ms.
 	Mover mover.Config
 	// NewWarmer is called for each outgoing move. If it is nil, a cutover waits for no cache.
@@ -188,6 +190,8 @@ type Result struct {
 // Apply applies entries, whose indexes must ascend, to the catalog, and queues the commands of stores. It does not
 // wait for I/O. The entries of one call share one lock, which is faster under concurrent reads. It ignores an
 // entry that it has applied already, as one that follows an outdated snapshot.
+//
+// It panics at a command that fails catalog.CheckKnownCommand, because the member would diverge if it continued.
 func (r *Replica) Apply(entries ...Entry) {
 	r.catalogMutex.Lock()
 	defer r.catalogMutex.Unlock()
@@ -213,7 +217,7 @@ func (r *Replica) Apply(entries ...Entry) {
 }
 
 func (r *Replica) applyCommand(entry Entry, now time.Time) {
-	effect, err := r.catalog.Apply(entry.Index, entry.Command)
+	effect, err := r.applyToCatalog(entry)
 	if err != nil {
 		if entry.Done != nil {
 			entry.Done(Result{}, err)
@@ -263,6 +267,7 @@ func (r *Replica) Restore(restored *catalog.Catalog, index uint64) {
 	// Before Run, a snapshot is from the member's own log, which its stores have followed.
 	isNewLog := r.isRunning.Load() && restored.GetLastTerm() != 0 && (r.appliedIndex == 0 || previous != catalog.PositionConfirmed)
 	r.catalog, r.appliedIndex, r.lastNonWriteIndex = restored, index, index
+	r.config.ActiveVersion.Raise(restored.GetClusterVersion())
 	r.restoreCopies(restored.GetLastIndexes(), previous == catalog.PositionConfirmed)
 	if isNewLog {
 		for _, existing := range r.ListCopies() {

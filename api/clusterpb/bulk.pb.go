@@ -25,10 +25,11 @@ const (
 type ReadFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These name the node that the request is meant for, as the headers of a peer call do.
-	ProtocolVersion uint64 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	ClusterId       []byte `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Group           uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	NodeId          uint64 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ProtocolVersion    uint64 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	MaxProtocolVersion uint64 `protobuf:"varint,60,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
+	ClusterId          []byte `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Group              uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	NodeId             uint64 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The store in whose staging area the file may be.
 	StoreId uint64 `protobuf:"varint,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	File    *File  `protobuf:"bytes,6,opt,name=file,proto3" json:"file,omitempty"`
@@ -76,6 +77,13 @@ func (*ReadFileRequest) Descriptor() ([]byte, []int) {
 func (x *ReadFileRequest) GetProtocolVersion() uint64 {
 	if x != nil {
 		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *ReadFileRequest) GetMaxProtocolVersion() uint64 {
+	if x != nil {
+		return x.MaxProtocolVersion
 	}
 	return 0
 }
@@ -192,9 +200,10 @@ var File_clusterpb_bulk_proto protoreflect.FileDescriptor
 
 const file_clusterpb_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/bulk.proto\x12\x14bulkmover.cluster.v1\x1a\x14clusterpb/peer.proto\x1a\x15clusterpb/store.proto\"\xfd\x02\n" +
+	"\x14clusterpb/bulk.proto\x12\x14bulkmover.cluster.v1\x1a\x14clusterpb/peer.proto\x1a\x15clusterpb/store.proto\"\xaf\x03\n" +
 	"\x0fReadFileRequest\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\x04R\x0fprotocolVersion\x12\x1d\n" +
+	"\x10protocol_version\x18\x01 \x01(\x04R\x0fprotocolVersion\x120\n" +
+	"\x14max_protocol_version\x18< \x01(\x04R\x12maxProtocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x04R\x05group\x12\x17\n" +

@@ -28,3 +28,8 @@ func CheckClusterVersion(activeVersion, requiredVersion uint32, feature string) 
 	return messagepb.NewInvalid("%s is not active yet: it needs cluster version %d, and the active version is %d; "+
 		"upgrade every node, and then run 'bulkmover cluster finalize-upgrade'", feature, requiredVersion, activeVersion)
 }
+
+// NewSetClusterVersion returns the command that raises a group to version.
+func NewSetClusterVersion(version uint32) *Command {
+	return &Command{Kind: &Command_SetClusterVersion{SetClusterVersion: &SetClusterVersion{Version: version}}}
+}

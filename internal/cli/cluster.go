@@ -87,8 +87,8 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 	initialize.MarkFlagsOneRequired("hosts", "topology")
 	initialize.MarkFlagsMutuallyExclusive("hosts", "topology")
 	initialize.MarkFlagsMutuallyExclusive("groups", "topology")
-	cmd := &cobra.Command{Use: "cluster", Short: "Prepare a cluster on several machines"}
-	cmd.AddCommand(initialize)
+	cmd := &cobra.Command{Use: "cluster", Short: "Prepare a cluster on several machines, or finalize its upgrade"}
+	cmd.AddCommand(initialize, newFinalizeUpgradeCommand())
 	return cmd
 }
 

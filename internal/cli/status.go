@@ -20,6 +20,10 @@ type clusterView struct {
 	Groups    []groupView `json:"groups"`
 	Moves     []moveView  `json:"moves"`
 	Problems  []string    `json:"problems"`
+
+	ClusterVersion    uint32               `json:"cluster_version"`
+	MaxClusterVersion uint32               `json:"max_cluster_version"`
+	UpgradeBlockers   []upgradeBlockerView `json:"upgrade_blockers"`
 }
 
 type groupView struct {
@@ -40,6 +44,7 @@ type nodeView struct {
 	Current               bool   `json:"current"`
 	Ready                 bool   `json:"ready"`
 	Version               string `json:"version"`
+	MaxClusterVersion     uint32 `json:"max_cluster_version"`
 	FenceReason           string `json:"fence_reason,omitempty"`
 	AppliedIndex          uint64 `json:"applied_index"`
 	LaggingPartitionCount uint64 `json:"lagging_partition_count"`
@@ -76,7 +81,7 @@ func newGroupView(group *bulkmoverpb.GroupStatus) groupView {
 func newNodeView(node *bulkmoverpb.NodeStatus) nodeView {
 	return nodeView{
 		ID: node.Id, Address: node.Address, Voter: node.Voter, Live: node.Live, Current: node.Current,
-		Ready: node.Ready, Version: node.Version, FenceReason: node.FenceReason,
+		Ready: node.Ready, Version: node.Version, MaxClusterVersion: node.GetSupportedVersion(), FenceReason: node.FenceReason,
 		AppliedIndex: node.AppliedIndex, LaggingPartitionCount: node.LaggingPartitionCount,
 		FreeDiskBytes: node.FreeDiskBytes, AvailableDiskBytes: node.AvailableDiskBytes,
 		LogBytes: node.LogBytes, StagingBytes: node.StagingBytes,
@@ -111,14 +116,18 @@ func runStatus(in *invocation) error {
 		}
 		return err
 	}
+	cluster.FillVersions() // A control leader of the previous release leaves them out.
 	view := clusterView{
-		ClusterID: cluster.ClusterId, Groups: mapSlice(cluster.Groups, newGroupView),
+		ClusterVersion: cluster.ClusterVersion, MaxClusterVersion: cluster.MaxClusterVersion,
+		UpgradeBlockers: mapSlice(cluster.UpgradeBlockers, newUpgradeBlockerView),
+		ClusterID:       cluster.ClusterId, Groups: mapSlice(cluster.Groups, newGroupView),
 		Moves:    mapSlice(cluster.Moves, newMoveView),
 		Problems: append([]string{}, statustext.ListProblems(cluster.Groups)...),
 	}
 	return in.printResult(view, func(table *textTable) {
 		table.addLine("Cluster %s", textformat.EscapeText(view.ClusterID))
 		writeVersions(table, cluster.Groups)
+		writeClusterVersion(table, cluster)
 		table.addRow()
 		writeGroupTable(table, view.Groups)
 		table.addRow()

@@ -124,10 +124,10 @@ func (d *download) receiveOnConnection(
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stopClosing := context.AfterFunc(ctx, func() { _ = c.Close() })
-	offset, target := d.arrivedBytes.Load(), clusterpb.NewTarget(d.service.config.ClusterID, c.address)
+	offset, target := d.arrivedBytes.Load(), d.service.config.ActiveVersion.NewTarget(d.service.config.ClusterID, c.address)
 	request := &clusterpb.ReadFileRequest{
 		ProtocolVersion: target.ProtocolVersion, ClusterId: []byte(target.ClusterID), Group: target.Group,
-		NodeId:  target.NodeID,
+		NodeId: target.NodeID, MaxProtocolVersion: target.MaxProtocolVersion,
 		StoreId: d.request.StoreId, File: d.request.File, Offset: offset, Priority: d.request.Priority,
 		MinBytesPerSecond: d.request.MinBytesPerSecond, IsForwarded: isForwarder,
 	}

@@ -113,9 +113,9 @@ func (s *Service) serveRequest(ctx context.Context, connection stream, onProgres
 
 // openRequestedFile opens a file that this node has exported, is downloading or has staged.
 func (s *Service) openRequestedFile(ctx context.Context, request *clusterpb.ReadFileRequest) (io.ReadCloser, error) {
-	err := clusterpb.NewTarget(s.config.ClusterID, s.config.Address).CheckCall(clusterpb.Target{
+	err := s.config.ActiveVersion.NewTarget(s.config.ClusterID, s.config.Address).CheckCall(clusterpb.Target{
 		ProtocolVersion: request.ProtocolVersion, ClusterID: string(request.ClusterId), Group: request.Group,
-		NodeID: request.NodeId,
+		NodeID: request.NodeId, MaxProtocolVersion: request.MaxProtocolVersion,
 	})
 	if err != nil {
 		return nil, err

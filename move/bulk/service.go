@@ -34,9 +34,11 @@ type Config struct {
 	// ClusterID and Address identify this node. It refuses a request that is meant for another.
 	ClusterID string
 	Address   clusterpb.PeerAddress
-	Network   Network
-	Staging   *staging.Area
-	Budget    *pacing.Budget
+	// ActiveVersion selects the protocol version; it may be nil.
+	ActiveVersion *clusterpb.ActiveVersion
+	Network       Network
+	Staging       *staging.Area
+	Budget        *pacing.Budget
 	// MemoryBytes bounds the files that are held for other nodes, and the blocks that are not yet written.
 	MemoryBytes int64
 	// Descriptors bounds the open sockets and files.

@@ -18,9 +18,26 @@ func (c *Catalog) GetClusterVersion() uint32 {
 	return max(c.state.ClusterVersion, clusterpb.MinClusterVersion)
 }
 
+// CheckKnownCommand returns an error for a command of a later release. A replica that finds one in its log must stop,
+// because the other replicas can apply it.
+func CheckKnownCommand(command *clusterpb.Command) error {
+	if version := command.GetSetClusterVersion().GetVersion(); version > clusterpb.MaxClusterVersion {
+		return messagepb.NewInvalid("the command sets cluster version %d; this binary supports %d at most",
+			version, clusterpb.MaxClusterVersion)
+	}
+	if command.GetKind() == nil && len(command.ProtoReflect().GetUnknown()) > 0 {
+		return messagepb.NewInvalid("the command is from a later release; this binary supports cluster version %d at most",
+			clusterpb.MaxClusterVersion)
+	}
+	return nil
+}
+
 // CheckCommandVersion returns a final refusal if the catalog's version does not permit command. Apply calls it. The
 // proposer must call it too, because a member with the previous release would not refuse the command.
 func (c *Catalog) CheckCommandVersion(command *clusterpb.Command) error {
+	if err := CheckKnownCommand(command); err != nil {
+		return err
+	}
 	version := GetIntroducingVersion(command)
 	if version <= c.GetClusterVersion() || command.GetSetClusterVersion() != nil {
 		return nil

@@ -71,6 +71,8 @@ type Member struct {
 
 	config Config
 	bulk   *bulk.Service
+	// activeVersion follows the catalog.
+	activeVersion clusterpb.ActiveVersion
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex
@@ -92,7 +94,7 @@ func Open(config Config) (*Member, error) {
 		return nil, err
 	}
 	m.bulk = bulk.NewService(bulk.Config{
-		ClusterID: config.ClusterID, Address: config.Address,
+		ClusterID: config.ClusterID, Address: config.Address, ActiveVersion: &m.activeVersion,
 		Network: bulkNetwork(sharedport.AddBulkMarker(config.Dial)),
 		Staging: area, Budget: m.Budget,
 		MemoryBytes: cmp.Or(config.MemoryBytes, defaultMemoryBytes),
@@ -102,6 +104,7 @@ func Open(config Config) (*Member, error) {
 	m.Replica = move.New(move.Config{
 		Address: config.Address, Group: config.Group, Storage: config.Storage, CallPeer: m.CallPeer,
 		Bulk: m.bulk, Staging: area, Budget: m.Budget, Logger: config.Logger, Mover: config.Mover,
+		ActiveVersion: &m.activeVersion,
 	})
 	return m, nil
 }
@@ -109,12 +112,11 @@ func Open(config Config) (*Member, error) {
 // Run serves other members on listener, and does the work of move.Replica.Run, until ctx ends or listener fails. It
 // closes listener.
 func (m *Member) Run(ctx context.Context, listener net.Listener) error {
-	own := clusterpb.NewTarget(m.config.ClusterID, m.config.Address)
 	server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.ChainUnaryInterceptor(grpcpeer.ConvertRefusal, m.forwardToLeader),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
-			return ctx, grpcpeer.CheckTarget(ctx, own)
+			return ctx, grpcpeer.CheckTarget(ctx, m.activeVersion.NewTarget(m.config.ClusterID, m.config.Address))
 		}))
 	clustergrpc.RegisterPeerServer(server, peerServer{grpcpeer.Server{PeerService: m.GetPeerService()}, m})
 	unmarkedListener, peerListener, bulkListener := sharedport.SplitListener(listener)
@@ -157,7 +159,9 @@ func (m *Member) getConnection(address clusterpb.PeerAddress) (grpc.ClientConnIn
 	retries := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}
 	connection, err := grpc.NewClient("passthrough:///"+address.GetHostPort(), grpc.WithContextDialer(m.config.Dial),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // Dial has secured the connection.
-		grpc.WithPerRPCCredentials(grpcpeer.CallTarget(clusterpb.NewTarget(m.config.ClusterID, address))),
+		grpc.WithPerRPCCredentials(grpcpeer.VersionedCallTarget{
+			CallTarget: grpcpeer.CallTarget(clusterpb.NewTarget(m.config.ClusterID, address)), ActiveVersion: &m.activeVersion,
+		}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retries, MinConnectTimeout: connectTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: connectTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))

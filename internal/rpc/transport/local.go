@@ -28,7 +28,7 @@ func (p *Pool) AddLocalDialing(dial DialFunc) DialFunc {
 
 // selectDialer returns the dial function for address; nil selects gRPC's own.
 func (p *Pool) selectDialer(address clusterpb.PeerAddress) func(context.Context, string) (net.Conn, error) {
-	if p.config.NewTarget(address) != p.config.NewTarget(p.config.Address) {
+	if clusterpb.NewTarget("", address) != clusterpb.NewTarget("", p.config.Address) {
 		return p.config.Dial
 	}
 	return func(ctx context.Context, _ string) (net.Conn, error) { return p.local.DialContext(ctx) }

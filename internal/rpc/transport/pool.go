@@ -94,7 +94,9 @@ func (p *Pool) getConnection(key connectionKey) (*grpc.ClientConn, error) {
 func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(p.config.Credentials.NewTransportCredentials()),
-		grpc.WithPerRPCCredentials(grpcpeer.CallTarget(p.config.NewTarget(key.address))),
+		grpc.WithPerRPCCredentials(grpcpeer.VersionedCallTarget{
+			CallTarget: grpcpeer.CallTarget(p.config.NewTarget(key.address)), ActiveVersion: p.config.ActiveVersion,
+		}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes),
 			grpc.MaxCallSendMsgSize(maxMessageBytes)),
 		experimental.WithBufferPool(buffers),

@@ -13,7 +13,7 @@ import (
 
 // NewTarget returns the target of a call from this node to address.
 func (c Config) NewTarget(address clusterpb.PeerAddress) clusterpb.Target {
-	return clusterpb.NewTarget(c.ClusterID, address)
+	return c.ActiveVersion.NewTarget(c.ClusterID, address)
 }
 
 // checkCallTarget refuses a call of a peer service unless it names this node. A call of a public service need name

@@ -55,6 +55,8 @@ type Config struct {
 	ClusterID string
 	// Address is this node's own.
 	Address clusterpb.PeerAddress
+	// ActiveVersion selects the protocol version; it may be nil.
+	ActiveVersion *clusterpb.ActiveVersion
 	// Credentials secure every dialed and accepted connection; nil selects plaintext.
 	Credentials *security.Credentials
 	// Dial opens a connection; nil selects TCP.

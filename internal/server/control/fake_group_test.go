@@ -56,10 +56,12 @@ type fakeGroup struct {
 	// While incarnation is 0, the polls carry no progress and no inventory.
 	incarnation uint64
 	// availableBytes is the disk space of each node; that of a node absent from it is 1 TB.
-	availableBytes  map[uint64]uint64
-	fileSystemIDs   map[uint64]string
-	deadNodeID      uint64
-	corruptNodeID   uint64
+	availableBytes map[uint64]uint64
+	fileSystemIDs  map[uint64]string
+	deadNodeID     uint64
+	corruptNodeID  uint64
+	// oldNodeID runs the previous release.
+	oldNodeID       uint64
 	copiedBytes     uint64
 	isMoverNew      bool
 	statusPollCount int
@@ -86,7 +88,9 @@ func startFakeGroup(t testing.TB, id uint64, log *memoryLog) *fakeGroup {
 		g.nodes = append(g.nodes, node)
 		members = append(members, &clusterpb.Member{NodeId: nodeID, Address: node.Address, Voter: true})
 	}
-	g.catalog = catalog.New(members)
+	var err error
+	g.catalog, err = catalog.NewAtVersion(members, memoryStore{memoryLog: log}.GetClusterVersion())
+	requireNoError(t, err)
 	return g
 }
 
@@ -129,6 +133,9 @@ func (g *fakeGroup) applyCommand(command *clusterpb.Command) (*clusterpb.Propose
 	defer g.mutex.Unlock()
 	g.index++
 	effect, err := g.catalog.Apply(g.index, command)
+	if g.id == controlGroupID && command.GetSetClusterVersion() != nil {
+		g.log.runLocked(func() { g.log.clusterVersion = g.catalog.GetClusterVersion() })
+	}
 	return &clusterpb.ProposeResponse{Index: g.index, StoreId: effect.StoreID}, err
 }
 
@@ -183,6 +190,7 @@ func (n *fakeNode) GetGroupStatus(
 	groupStatus := &bulkmoverpb.GroupStatus{
 		Id: n.id, LeaderNodeId: n.nodeID, LeaderCoreCount: fakeCoreCount, Load: &bulkmoverpb.Load{},
 		Incarnation: n.incarnation, RestoreCount: n.catalog.GetRestoreCount(), CommittedIndex: n.index + 1,
+		ClusterVersion: n.catalog.GetClusterVersion(),
 	}
 	for _, name := range n.catalog.ListPartitions(catalog.Serving, catalog.Frozen) {
 		hot := &bulkmoverpb.Partition{Name: name, Load: &bulkmoverpb.Load{UsedCores: fakePartitionCores}}
@@ -206,6 +214,9 @@ func (n *fakeNode) GetGroupStatus(
 			AppliedIndex: n.index + 1, AvailableDiskBytes: availableBytes, FileSystemId: n.fileSystemIDs[member.NodeId],
 			SyncedTerm: min(n.incarnation, 1) * n.term,
 		})
+		if member.NodeId != n.oldNodeID {
+			groupStatus.Nodes[len(groupStatus.Nodes)-1].MaxClusterVersion = clusterpb.MaxClusterVersion
+		}
 	}
 	return groupStatus, nil
 }

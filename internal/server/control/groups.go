@@ -70,6 +70,9 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 			"see docs/lost-quorum.md", id)
 	}
 	return s.runTransaction(func(changes *changeSet) error {
+		if err := s.checkRegisteringVersion(status); err != nil {
+			return err
+		}
 		isRegistered, err := s.checkNewGroup(id, nodes)
 		if err == nil && !isRegistered {
 			changes.groups[id] = &clusterpb.GroupRecord{

@@ -151,6 +151,36 @@ func (s *session) addForcedRecoveryConflicts(statuses []*bulkmoverpb.GroupStatus
 	}
 }
 
+// listSortedGroups returns the groups in order of ID, from the control group.
+func (s *session) listSortedGroups() []*group {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.SortedFunc(maps.Values(s.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+}
+
+// collectGroupStatuses reports every group from a poll at most getMaxAge old, or without a leader once ctx ends. The
+// results correspond by index.
+func (s *session) collectGroupStatuses(
+	ctx context.Context, getMaxAge func(groupCount int) time.Duration,
+) (*bulkmoverpb.ClusterStatus, []*group, []groupPoll) {
+	groups := s.listSortedGroups()
+	minStartTime := time.Now().Add(-getMaxAge(len(groups)))
+	status := &bulkmoverpb.ClusterStatus{ClusterId: s.ClusterID, Groups: make([]*bulkmoverpb.GroupStatus, len(groups))}
+	polls := make([]groupPoll, len(groups))
+	var refreshes sync.WaitGroup
+	for index, target := range groups {
+		refreshes.Go(func() {
+			polls[index] = target.waitForPoll(ctx, minStartTime)
+			status.Groups[index] = s.recorder.addAdmissionWaitReasons(s.buildGroupStatus(target, polls[index]))
+		})
+	}
+	refreshes.Wait()
+	status.Groups[0] = proto.CloneOf(status.Groups[0])
+	status.Groups[0].ClusterVersion = s.getClusterVersion()
+	status.FillVersions()
+	return status, groups, polls
+}
+
 // GetStatus reports every group from a poll at most getMaxStatusAge old. A group that does not answer
 // within refreshTimeout is reported without a leader.
 func (s *Service) GetStatus(
@@ -160,26 +190,9 @@ func (s *Service) GetStatus(
 	if err != nil {
 		return nil, err
 	}
-	current.mutex.RLock()
-	groups := slices.SortedFunc(maps.Values(current.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
-	current.mutex.RUnlock()
-
 	refreshContext, cancel := current.newCallContext(ctx, refreshTimeout)
 	defer cancel()
-	minStartTime := time.Now().Add(-getMaxStatusAge(len(groups)))
-	status := &bulkmoverpb.ClusterStatus{
-		ClusterId: s.config.ClusterID, Groups: make([]*bulkmoverpb.GroupStatus, len(groups)),
-	}
-	polls := make([]groupPoll, len(groups))
-	var refreshes sync.WaitGroup
-	for index, target := range groups {
-		refreshes.Go(func() {
-			poll := target.waitForPoll(refreshContext, minStartTime)
-			polls[index] = poll
-			status.Groups[index] = current.recorder.addAdmissionWaitReasons(current.buildGroupStatus(target, poll))
-		})
-	}
-	refreshes.Wait()
+	status, groups, polls := current.collectGroupStatuses(refreshContext, getMaxStatusAge)
 	current.addMissingPartitions(status.Groups, groups, polls)
 	current.addForcedRecoveryConflicts(status.Groups)
 	status.Moves, status.LoadHistory = current.listMoves(ctx, 0), current.getHistory(request.GetHistoryGroup())

@@ -9,13 +9,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 )
 
 const (
 	identityFile = "node.json"
-	// identityFormatVersion rises whenever an earlier release would misread anything in the directory. A node stores it
-	// before it changes any other file, so that such a release refuses the directory.
+	// identityFormatVersion is that of a directory at clusterpb.MinClusterVersion. A higher format version is the cluster
+	// version that the node has applied, so that an earlier release refuses the directory.
 	identityFormatVersion = 2
 )
 
@@ -39,31 +40,39 @@ func lockDataDirectory(fs vfs.FS, config Config) (io.Closer, error) {
 		return nil, fmt.Errorf("cannot lock data directory %s; it is in use by another process or is not writable: %w",
 			directory, err)
 	}
-	expected := identity{
-		FormatVersion: identityFormatVersion, ClusterID: config.ClusterID, NodeID: config.ID, Group: config.Group,
-	}
-	if err := checkIdentity(fs, directory, expected); err != nil {
+	if err := checkIdentity(fs, directory, newIdentity(config, identityFormatVersion)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }
 
-func checkIdentity(fs vfs.FS, directory string, expected identity) error {
-	path := fs.PathJoin(directory, identityFile)
+func newIdentity(config Config, formatVersion int) identity {
+	return identity{FormatVersion: formatVersion, ClusterID: config.ClusterID, NodeID: config.ID, Group: config.Group}
+}
+
+func readIdentity(fs vfs.FS, path string) (stored identity, err error) {
 	file, err := fs.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return durablefs.WriteJSON(fs, path, expected)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return stored, err
 	}
 	defer file.Close()
-	var stored identity
-	switch err := json.NewDecoder(file).Decode(&stored); {
+	if err := json.NewDecoder(file).Decode(&stored); err != nil {
+		return stored, fmt.Errorf("decode %s: %w", path, err)
+	}
+	return stored, nil
+}
+
+func checkIdentity(fs vfs.FS, directory string, expected identity) error {
+	path := fs.PathJoin(directory, identityFile)
+	switch stored, err := readIdentity(fs, path); {
+	case errors.Is(err, os.ErrNotExist):
+		return durablefs.WriteJSON(fs, path, expected)
 	case err != nil:
-		return fmt.Errorf("decode %s: %w", path, err)
-	case stored.FormatVersion < 1 || stored.FormatVersion > expected.FormatVersion:
-		return fmt.Errorf("%s has format version %d; this binary reads versions 1 to %d",
-			path, stored.FormatVersion, expected.FormatVersion)
+		return err
+	case stored.FormatVersion < 1 || stored.FormatVersion > int(clusterpb.MaxClusterVersion) ||
+		stored.FormatVersion > expected.FormatVersion && stored.FormatVersion <= int(clusterpb.MinClusterVersion):
+		return fmt.Errorf("%s has format version %d; this binary reads versions 1, %d and %d",
+			path, stored.FormatVersion, expected.FormatVersion, clusterpb.MaxClusterVersion)
 	case stored.ClusterID != expected.ClusterID:
 		return fmt.Errorf("data directory %s belongs to cluster %q, not %q",
 			directory, stored.ClusterID, expected.ClusterID)

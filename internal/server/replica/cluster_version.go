@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -22,10 +23,25 @@ func (r *Replica) CheckClusterVersion(ctx context.Context, requiredVersion uint3
 
 // checkProposalVersion keeps a command out of the log while a member may not know it.
 func (r *Replica) checkProposalVersion(ctx context.Context, command *clusterpb.Command) error {
-	if catalog.GetIntroducingVersion(command) == clusterpb.MinClusterVersion {
-		return nil
+	if err := catalog.CheckKnownCommand(command); err != nil || catalog.GetIntroducingVersion(command) == clusterpb.MinClusterVersion {
+		return err
+	}
+	if version := command.GetSetClusterVersion().GetVersion(); version > r.GetClusterVersion() {
+		return r.checkLiveMembersSupport(version)
 	}
 	return r.checkCurrentCatalog(ctx, func(current *catalog.Catalog) error { return current.CheckCommandVersion(command) })
+}
+
+// checkLiveMembersSupport protects a member that has gone back to an earlier release since the control group's check, and
+// that would stop at the command. A member that is down must not delay a group that has to catch up with the cluster.
+func (r *Replica) checkLiveMembersSupport(version uint32) error {
+	cluster := &bulkmoverpb.ClusterStatus{Groups: []*bulkmoverpb.GroupStatus{
+		{Id: r.config.Group, ClusterVersion: version, Nodes: r.ListNodeStatuses()},
+	}}
+	if blockers := cluster.ListUpgradeBlockers(version); len(blockers) > 0 {
+		return messagepb.NewUpgradeBlockedRefusal(version, blockers)
+	}
+	return nil
 }
 
 // checkCurrentCatalog repeats a failed check after a read index, so that a stale catalog causes no final refusal.

@@ -55,7 +55,10 @@ func decodeEntry(data []byte) (entryHeader, *clusterpb.Command, error) {
 	}
 	command := &clusterpb.Command{}
 	header := entryHeader{term: binary.BigEndian.Uint64(data[1:]), proposalID: binary.BigEndian.Uint64(data[9:])}
-	return header, command, proto.Unmarshal(data[entryHeaderBytes:], command)
+	if err := proto.Unmarshal(data[entryHeaderBytes:], command); err != nil {
+		return header, command, err
+	}
+	return header, command, catalog.CheckKnownCommand(command)
 }
 
 // decodeRaftEntry returns a zero header for an entry without a command, and a nil change for a normal entry.

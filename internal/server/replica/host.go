@@ -36,7 +36,7 @@ func (r *Replica) newMoveConfig() move.Config {
 			}
 			return execute(ctx, call)
 		},
-		Bulk: config.Bulk, Staging: config.Staging, Budget: config.Budget, Logger: config.Logger,
+		Bulk: config.Bulk, Staging: config.Staging, Budget: config.Budget, Logger: config.Logger, ActiveVersion: config.ActiveVersion,
 		Mover: config.Mover, NewWarmer: config.NewWarmer, MaxQueuedBytes: config.Resources.ApplyQueueBytes,
 	}
 }

@@ -72,6 +72,8 @@ type Config struct {
 	// CheckNewGroup returns an error unless the cluster permits the Seeds to form the group. It returns the
 	// cluster's version, or 0 for a new cluster. It may be nil.
 	CheckNewGroup func(context.Context) (clusterVersion uint32, err error)
+	// ActiveVersion is as in move.Config.
+	ActiveVersion *clusterpb.ActiveVersion
 	// SyncMarker is nil if the host has none. The log is then unproven at each start.
 	SyncMarker *syncmarker.Marker
 	// DiskProbe times the Engine's reads from the disk. It is nil if nothing does.

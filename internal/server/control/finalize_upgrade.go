@@ -1,0 +1,137 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
+)
+
+// The decision of a finalization is one SetClusterVersion command in the control group's log. Every session then raises
+// each group that reports a lower version, so no record tracks the progress. See journal/cluster-version.md.
+
+// FinalizeUpgrade returns once every group that has a leader has the version. Any other gets it when it returns.
+func (s *Service) FinalizeUpgrade(
+	ctx context.Context, request *bulkmoverpb.FinalizeUpgradeRequest,
+) (*bulkmoverpb.FinalizeUpgradeResponse, error) {
+	current, err := s.beginAction(ctx, "FinalizeUpgrade", request)
+	if err != nil {
+		return nil, err
+	}
+	version := cmp.Or(request.ClusterVersion, clusterpb.MaxClusterVersion)
+	for deadline := time.Now().Add(callTimeout); ; {
+		status := current.fetchGroupStatuses(ctx)
+		if current.ctx.Err() != nil || ctx.Err() != nil {
+			return nil, current.newEndedRefusal()
+		}
+		switch blockers := status.ListUpgradeBlockers(version); {
+		case len(blockers) > 0:
+			return nil, messagepb.NewUpgradeBlockedRefusal(version, blockers)
+		case status.ClusterVersion >= version:
+			return &bulkmoverpb.FinalizeUpgradeResponse{ClusterVersion: status.ClusterVersion}, nil
+		case time.Now().After(deadline):
+			return nil, newOutcomeUnknown("a group has not confirmed cluster version %d after %v; see 'bulkmover status'",
+				version, callTimeout)
+		}
+		if err := current.decideVersion(ctx, version, status.Groups); err != nil {
+			return nil, err
+		}
+		current.propagateVersion()
+		_ = notify.Sleep(ctx, retryInterval)
+	}
+}
+
+// fetchGroupStatuses returns the groups and the versions, from polls that start during the call.
+func (s *session) fetchGroupStatuses(ctx context.Context) *bulkmoverpb.ClusterStatus {
+	ctx, cancel := s.newCallContext(ctx, 2*pollTimeout)
+	defer cancel()
+	status, _, _ := s.collectGroupStatuses(ctx, func(int) time.Duration { return 0 })
+	return status
+}
+
+// decideVersion raises the control group's version, unless the groups differ from checkedGroups. It holds writeMutex, so
+// a group that registers is either among them, or is checked against the new version.
+func (s *session) decideVersion(ctx context.Context, version uint32, checkedGroups []*bulkmoverpb.GroupStatus) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.getClusterVersion() >= version {
+		return nil
+	}
+	s.mutex.RLock()
+	control, groupCount := s.groups[controlGroupID], len(s.groups)
+	wasRemoved := slices.ContainsFunc(checkedGroups, func(status *bulkmoverpb.GroupStatus) bool { return s.groups[status.Id] == nil })
+	s.mutex.RUnlock()
+	if wasRemoved || groupCount != len(checkedGroups) {
+		return nil
+	}
+	for _, status := range checkedGroups {
+		if status.LeaderNodeId == 0 {
+			return bulkmoverpb.NewUnavailable("cannot activate cluster version %d: group %d has no leader to confirm its members",
+				version, status.Id)
+		}
+	}
+	return s.proposeVersion(ctx, control, version)
+}
+
+func (s *session) runVersionPropagation() {
+	for notify.Sleep(s.ctx, groupPollInterval) == nil {
+		s.propagateVersion()
+	}
+}
+
+// propagateVersion raises each group to the highest version that a group has. The control group is behind after a forced
+// recovery or a rebuild. The next call repeats a command that fails.
+func (s *session) propagateVersion() {
+	groups, version := s.listSortedGroups(), s.getClusterVersion()
+	for _, target := range groups {
+		version = max(version, target.getLatestPoll().status.GetActiveVersion())
+	}
+	if version > s.getClusterVersion() && s.proposeVersion(s.ctx, groups[0], version) != nil {
+		return
+	}
+	isBehind := func(target *group) bool {
+		poll := target.getLatestPoll()
+		return poll.hasLeader && poll.status.GetActiveVersion() < version
+	}
+	if !slices.ContainsFunc(groups[1:], isBehind) {
+		return
+	}
+	s.callDataGroups(func(ctx context.Context, target *group) {
+		if isBehind(target) {
+			_ = s.proposeVersion(ctx, target, version) // The status names the members that cause a refusal.
+		}
+	})
+}
+
+// proposeVersion records no log index, because the group can be in a forced recovery.
+func (s *session) proposeVersion(ctx context.Context, target *group, version uint32) error {
+	ctx, cancel := s.newCallContext(ctx, pollTimeout)
+	defer cancel()
+	_, err := target.leader.Propose(ctx, clusterpb.NewSetClusterVersion(version))
+	switch {
+	case err == nil:
+		s.Logger.Info("raised the cluster version", "raised_group", target.id, "cluster_version", version)
+		notify.Wake(target.wakeup)
+		return nil
+	case getReason(err) == bulkmoverpb.Refusal_REASON_INVALID:
+		return err
+	default:
+		return newOutcomeUnknown("group %d did not confirm cluster version %d: %s", target.id, version, getMessage(err))
+	}
+}
+
+// checkRegisteringVersion refuses a new group that has a member with an earlier release than the cluster's version.
+func (s *session) checkRegisteringVersion(status *bulkmoverpb.GroupStatus) error {
+	version := s.getClusterVersion()
+	cluster := &bulkmoverpb.ClusterStatus{Groups: []*bulkmoverpb.GroupStatus{{ClusterVersion: version}, status}}
+	if blockers := cluster.ListUpgradeBlockers(version); len(blockers) > 0 {
+		return bulkmoverpb.NewInvalid("group %d cannot join a cluster of version %d: %s",
+			status.Id, version, messagepb.DescribeUpgradeBlockers(blockers))
+	}
+	return nil
+}
