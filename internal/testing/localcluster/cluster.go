@@ -12,6 +12,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,6 +91,8 @@ type Cluster struct {
 	// processes holds the latest process of each node, running or not.
 	processes          map[uint64]*process
 	isReady, isStopped bool
+	// binaries holds the arguments of SetBinary, by node ID.
+	binaries map[uint64]string
 }
 
 // Start starts the control group and the data groups, and returns when each is registered, has a
@@ -121,7 +124,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("directory %s is in use by another local cluster: %w", config.Directory, err)
 	}
-	c := &Cluster{config: config, lock: lock, environment: environment, processes: map[uint64]*process{}}
+	c := &Cluster{config: config, lock: lock, environment: environment, processes: map[uint64]*process{}, binaries: map[uint64]string{}}
 	if err = c.startNodes(); err == nil {
 		err = c.waitUntilReady(ctx)
 	}
@@ -240,7 +243,7 @@ func (c *Cluster) describeNodeLocked(entry layoutNode) Node {
 		node.PID = process.command.Process.Pid
 	}
 	node.Command = []string{
-		c.config.Binary, "node", "--cluster-id", c.layout.ClusterID,
+		cmp.Or(c.binaries[node.ID], c.config.Binary), "node", "--cluster-id", c.layout.ClusterID,
 		"--id", strconv.FormatUint(node.ID, 10), "--group", strconv.FormatUint(node.Group, 10),
 		"--listen", node.Address, "--http-listen", node.HTTPAddress, "--data-directory", directory,
 		"--peers", c.layout.formatPeers(entry), "--control", strings.Join(c.layout.listEndpoints(), ","),

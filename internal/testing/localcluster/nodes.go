@@ -26,6 +26,13 @@ func (c *Cluster) StartNode(id uint64) error {
 	return c.startNodeLocked(node)
 }
 
+// SetBinary selects the executable for the later starts of a node, which need not exist yet. path must be absolute.
+func (c *Cluster) SetBinary(id uint64, path string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.binaries[id] = path
+}
+
 func (c *Cluster) startNodeLocked(node Node) error {
 	if c.isStopped {
 		return errStopped

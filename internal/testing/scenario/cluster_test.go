@@ -86,11 +86,15 @@ func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
 
 // startClusterIn starts the cluster that directory holds, or a new one if it is empty.
 func startClusterIn(t *testing.T, directory string, nodeArguments ...string) *testCluster {
+	return startClusterWithBinary(t, binaryPath, directory, nodeArguments...)
+}
+
+func startClusterWithBinary(t *testing.T, nodeBinaryPath, directory string, nodeArguments ...string) *testCluster {
 	testslot.Acquire(t)
 	c := &testCluster{t: t}
 	var err error
 	c.Cluster, err = localcluster.Start(t.Context(), localcluster.Config{
-		Binary: binaryPath, Directory: directory, GroupCount: 2, EnableFaults: true,
+		Binary: nodeBinaryPath, Directory: directory, GroupCount: 2, EnableFaults: true,
 		NodeArguments: append([]string{
 			"--chunk-size", strconv.Itoa(chunkBytes), "--log-retention", strconv.Itoa(logRetentionBytes),
 		}, nodeArguments...),

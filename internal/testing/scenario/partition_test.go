@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -61,17 +62,34 @@ func (c *testCluster) loadShapedPartition(
 // stopTraffic waits for one more acknowledged write, checks every answer, and returns the longest time
 // without an acknowledged write.
 func (c *testCluster) startTraffic(model *workload.Model) (stopTraffic func() time.Duration) {
+	stopReportedTraffic := c.startReportedTraffic(model)
+	return func() time.Duration {
+		c.t.Helper()
+		return stopReportedTraffic().longestWriteGap
+	}
+}
+
+type trafficReport struct {
+	longestWriteGap time.Duration
+	// firstError is that of the writes or the reads; empty if none has failed.
+	firstError string
+	// outcomeCounts counts the contended operations.
+	outcomeCounts map[history.Outcome]int
+}
+
+// startReportedTraffic is startTraffic, and also reports the requests that have failed.
+func (c *testCluster) startReportedTraffic(model *workload.Model) (stopTraffic func() trafficReport) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var workers sync.WaitGroup
 	c.t.Cleanup(workers.Wait)
 	startedAt, seed := time.Now(), xxh3.HashString(model.Partition)
-	var probeResult *workload.StreamResult
+	var probeResult, readResult *workload.StreamResult
 	var probeError, readError error
 	var recorded *history.History
 	writes := &countingStore{Store: c.client}
 	workers.Go(func() { probeResult, probeError = workload.NewProbe(writes, model, seed).Run(ctx) })
 	workers.Go(func() {
-		_, readError = workload.Stream{Store: c.client, Model: model, Seed: seed, Rate: readsPerSecond}.Run(ctx)
+		readResult, readError = workload.Stream{Store: c.client, Model: model, Seed: seed, Rate: readsPerSecond}.Run(ctx)
 	})
 	workers.Go(func() {
 		recorded = history.Record(ctx, c.client, history.Config{
@@ -80,7 +98,7 @@ func (c *testCluster) startTraffic(model *workload.Model) (stopTraffic func() ti
 		})
 	})
 	writes.waitForWrite(c)
-	return func() time.Duration {
+	return func() trafficReport {
 		c.t.Helper()
 		writes.waitForWrite(c)
 		endedAt := time.Now()
@@ -89,7 +107,10 @@ func (c *testCluster) startTraffic(model *workload.Model) (stopTraffic func() ti
 		for _, err := range []error{probeError, readError, model.TakeViolations(), recorded.Check(*stepTimeout, 0)} {
 			c.requireNoError(err)
 		}
-		return probeResult.GetLongestGap(startedAt, endedAt)
+		return trafficReport{
+			longestWriteGap: probeResult.GetLongestGap(startedAt, endedAt),
+			firstError:      cmp.Or(probeResult.FirstError, readResult.FirstError), outcomeCounts: recorded.CountOutcomes(),
+		}
 	}
 }
 
