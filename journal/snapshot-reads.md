@@ -8,7 +8,7 @@ fault across several prefix scans. `TestExportAndScanDoNotSplitBatch` still show
 
 ## What holds the version
 
-Only the chosen option was built. The others were rejected from Pebble's source and from earlier measurements in this journal.
+Only the chosen option was built. The others were rejected without measurements.
 
 | Option | Verdict |
 | --- | --- |
