@@ -2,9 +2,7 @@ package kv
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -14,7 +12,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
-	"golang.org/x/sys/unix"
+
+	"github.com/porchester-graph/bulkmover/move/origin"
 )
 
 // A majority whose disks are all old copies agrees with itself, so after a reboot no peer can expose it. Two markers
@@ -64,47 +63,14 @@ func (s LogStore) hasEntryAfter(instant time.Time) bool {
 	return err == nil && s.GetLog(lastIndex, &entry) == nil && entry.AppendedAt.After(instant)
 }
 
-// machineIDPaths identify the installed system, and the physical or virtual machine. Only root can read the second.
-var machineIDPaths = []string{"/etc/machine-id", "/sys/class/dmi/id/product_uuid"}
-
-// readLogOrigin returns the encoded creation time of the log, which is zero on a file system that stores none, and
-// then a hash of the machine's IDs.
-func readLogOrigin(config Config) ([]byte, error) {
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, filepath.Join(config.Directory, logFileName), 0, unix.STATX_BTIME, &status); err != nil {
-		return nil, fmt.Errorf("read the log's creation time: %w", err)
-	}
-	var machineIDs []byte
-	for _, path := range machineIDPaths {
-		id, _ := os.ReadFile(path) // A missing or unreadable file identifies nothing.
-		machineIDs = append(machineIDs, id...)
-	}
-	birthTime, err := binary.Append(nil, binary.BigEndian, status.Btime)
-	machineHash := sha256.Sum256(machineIDs)
-	return append(birthTime, machineHash[:]...), err
+func getBirthMarker(config Config) *origin.Record {
+	return &origin.Record{Path: config.getBirthMarkerPath(), SubjectPath: filepath.Join(config.Directory, logFileName)}
 }
 
 // isLogCopied reports whether the log is another file, or on another machine, than at the latest writeBirthMarker.
 func isLogCopied(config Config) (bool, error) {
-	recorded, err := os.ReadFile(config.getBirthMarkerPath())
-	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
-	}
-	actual, statusError := readLogOrigin(config)
-	// The marker of an earlier release ends after the creation time.
-	return !bytes.HasPrefix(actual, recorded), errors.Join(err, statusError)
+	changes, err := getBirthMarker(config).DetectChanges()
+	return changes.IsCopied || changes.IsOnOtherMachine, err
 }
 
-// writeBirthMarker overwrites the marker in place, so that a crash leaves its earlier or its new content.
-func writeBirthMarker(config Config) error {
-	origin, err := readLogOrigin(config)
-	if err != nil {
-		return err
-	}
-	file, err := openMarkerFile(config.getBirthMarkerPath())
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(origin)
-	return errors.Join(err, file.Sync(), file.Close())
-}
+func writeBirthMarker(config Config) error { return getBirthMarker(config).Write() }
