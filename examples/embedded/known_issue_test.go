@@ -7,18 +7,6 @@ import (
 
 // Each test is expected to show its bug, and fails once that is fixed.
 
-// See journal/bug-example-restored-majority.md.
-func TestKnownIssueMajorityOfRestoredMachineImagesIsServed(t *testing.T) {
-	t.Parallel()
-	fixture := newOldDiskFixture(t)
-	for _, node := range []*testNode{fixture.restored, fixture.intact} {
-		fixture.restoreMachineImage(node)
-	}
-	fixture.startNodes(fixture.nodes...)
-	fixture.requireValue("old")
-	t.Log(`expected failure: Get returned "old" after the group had acknowledged "new"`)
-}
-
 // See journal/bug-example-power-loss-with-damaged-node.md.
 func TestKnownIssuePowerLossThatDestroysOneLogNeedsAnOperator(t *testing.T) {
 	t.Parallel()

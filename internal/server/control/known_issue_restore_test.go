@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 
@@ -28,17 +27,6 @@ func TestKnownIssueCancellationKeepsAPartitionSuspendedWhileItsDestinationIsDown
 	var violation error
 	if err != nil && !c.groups[1].isServing("p") {
 		violation = fmt.Errorf(`group 1 does not serve partition "p" after CancelMove: %w`, err)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-// See journal/bug-old-control-records.md.
-func TestKnownIssueUnavailableGroupThatEveryOtherDiskPredatesIsUnknown(t *testing.T) {
-	c := startRestorableCluster(t)
-	c.addForgottenGroup(func() { c.createPartition("later", 3) })
-	var violation error
-	if _, err := callLeader(c, (*Service).CreatePartition, &bulkmoverpb.CreatePartitionRequest{Name: "later", Group: 1}); err == nil {
-		violation = errors.New(`groups 1 and 3 both own partition "later"`)
 	}
 	knownissue.ExpectFailure(t, violation)
 }

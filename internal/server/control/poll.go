@@ -233,6 +233,7 @@ func checkIncarnation(
 func (g *group) fetchStatus(
 	ctx context.Context, request *clusterpb.GetGroupStatusRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
+	request.Progress = g.recorder.getProgress(g.id)
 	status, err := g.leader.GetGroupStatus(ctx, request)
 	if err != nil {
 		return nil, err

@@ -45,7 +45,9 @@ func (s *session) listRelays() []clusterpb.PeerAddress {
 func (s *session) fetchRelayedStatus(ctx context.Context, target *group) (relayed *bulkmoverpb.GroupStatus) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &clusterpb.GetGroupStatusRequest{RelayedGroup: &clusterpb.GroupAddress{Id: target.id, Nodes: s.getNodes(target)}}
+	request := &clusterpb.GetGroupStatusRequest{
+		RelayedGroup: &clusterpb.GroupAddress{Id: target.id, Nodes: s.getNodes(target)}, Progress: s.recorder.getProgress(target.id),
+	}
 	var calls sync.WaitGroup
 	var firstAnswer sync.Once
 	for _, address := range s.listRelays() {

@@ -22,6 +22,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/snapshots"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/bulk"
@@ -186,6 +187,7 @@ func runOnce(
 		ScrubInterval: config.ScrubInterval,
 		DiskProbe:     diskProbe, WarmSuccessor: n.warmSuccessor, IsStealTimeHidden: config.IsStealTimeHidden,
 		IsControlGroup: config.Group == controlGroupID, CheckNewGroup: n.checkNewGroup, SyncMarker: marker,
+		LogOrigin: raftlog.GetOrigin(fs.PathJoin(config.DataDirectory, "log")),
 	}
 	if config.Group != controlGroupID {
 		replicaConfig.GetGroupProgress = n.getGroupProgress

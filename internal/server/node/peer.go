@@ -44,14 +44,14 @@ func (s peerServer) GetGroupStatus(
 ) (*bulkmoverpb.GroupStatus, error) {
 	if relayed := request.RelayedGroup; relayed != nil {
 		leader := clustergrpc.NewPeerClient(s.pool.NewGroupCaller(relayed.ListAddresses()))
-		return leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{})
+		return leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{Progress: request.Progress})
 	}
 	if addresses := request.Control.NewRoute().Addresses; len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
 		s.router.isPolled.Store(true)
 		s.router.polledAt.Store(new(time.Now()))
 	}
-	if err := s.replica.ConfirmLeader(ctx); err != nil {
+	if err := s.replica.ConfirmLeaderAgainst(ctx, request.Progress); err != nil {
 		return nil, err
 	}
 	total, loads := s.load.getLoads()

@@ -93,6 +93,9 @@ func (r *Replica) runLostStateChecks(ctx context.Context) error {
 	var savedAt time.Time
 	leaderSeenAt := time.Now()
 	return notify.RunPeriodically(ctx, exchangeInterval, func() error {
+		if err := r.control.rollbackError.Load(); err != nil {
+			return *err
+		}
 		metadata := r.peers.getMetadata()
 		if time.Since(savedAt) >= metadataSaveInterval && !proto.Equal(metadata, saved) {
 			if err := r.saveMetadata(); err != nil {

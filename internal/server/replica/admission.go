@@ -65,6 +65,8 @@ type peerAnswers struct {
 	pendingNodeID uint64
 	// absentNodeID is a voter that does not answer, has lost its log or is fenced; 0 if none.
 	absentNodeID uint64
+	// copiedNodeIDs are the members whose logs are unproven file copies.
+	copiedNodeIDs []uint64
 	// hasMajority counts this replica too.
 	hasMajority, hasLeader bool
 	// hasIndependentLeader is whether a majority without this replica follows one leader, which answers too.
@@ -91,6 +93,9 @@ func (p *peerSet) summarizeAnswers(members []*clusterpb.Member) (answers peerAns
 		}
 		if known.isLive && known.status.ReplicaId == member.ReplicaId && !known.status.Fenced {
 			statuses[member.NodeId] = known.status
+			if known.status.IsLogCopied {
+				answers.copiedNodeIDs = append(answers.copiedNodeIDs, member.NodeId)
+			}
 			if member.Voter {
 				answers.latestLogEnd = selectLaterLogEnd(answers.latestLogEnd, known.status)
 			}

@@ -32,6 +32,9 @@ type controlRecord struct {
 	isChecked atomic.Bool
 	// admissionWaitReason says why the replica may not vote or answer; nil if nothing fences it.
 	admissionWaitReason atomic.Pointer[string]
+	// rollbackError is nil or an errRolledBack. hasDetectedRollback is set if this replica has found it, as the leader.
+	rollbackError       atomic.Pointer[error]
+	hasDetectedRollback atomic.Bool
 }
 
 // getIncarnation returns a value that differs between groups that were formed separately, or 0 for no members.
@@ -59,7 +62,7 @@ func (r *Replica) recordStart() error {
 }
 
 // runControlCalls fetches the control group's record while the replica is unchecked or fenced. A replica in
-// normal operation makes no call.
+// normal operation makes no call: its leader receives the record with each poll.
 func (r *Replica) runControlCalls(ctx context.Context) {
 	var summary logSummary
 	_ = notify.RunPeriodically(ctx, controlCallInterval, func() error {
@@ -75,7 +78,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			summary = r.summarizeLog(summary)
 			request.FenceReason, request.LogEnd, request.LogNodeIds = *admissionWaitReason, summary.end, summary.nodeIDs
 			request.Registry, request.WitnessedIndexes = summary.registry, summary.witnessedIndexes
-			request.MayLackEntries = r.peers.getMetadata().Fence != nil || r.proof.isWaitingForVoter.Load()
+			request.MayLackEntries = r.peers.getMetadata().Fence != nil || r.proof.mayLackEntries.Load()
 			if r.isWaitingForProof() {
 				request.HighestOperationId = summary.highestOperationID
 			}

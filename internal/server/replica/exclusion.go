@@ -52,6 +52,8 @@ func (r *Replica) runExcluded(ctx context.Context, cause error) error {
 		// Open reads the whole log, and so tells damage from a transient failure.
 		r.logger.Error("restarting the replica after a failed read of its Raft log", "error", cause)
 		return ErrReopen
+	case errors.Is(cause, errRolledBack):
+		return r.repeatAdmission(ctx, cause)
 	case errors.Is(cause, errVoteFloorFetchable):
 		return r.fetchThroughVoteFloor(ctx)
 	case errors.Is(cause, errLostState):

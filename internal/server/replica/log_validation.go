@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // floorReportDelay is how long a group may lack a leader before a replica reports that its vote floor is a cause.
@@ -22,8 +24,13 @@ const floorReportDelay = 10 * time.Second
 // A log is proven if this process created it, if it reaches its sync marker, or once it has reached voteFloor. Any
 // other log can be an old copy. Its replica is admitted only with the answers that checkUnprovenLog demands, and then
 // supports no candidate whose log is behind voteFloor. See journal/bug-old-disk-votes.md.
+//
+// A marker proves only the files that it has followed without interruption. So it proves no file copy, a log deletes its
+// marker before it uses another, and a start that it does not prove gives the log a new generation.
 type logValidationState struct {
 	isProven atomic.Bool
+	// isCopied holds for a file copy until it is proven. Such a log is no evidence of what a majority has committed.
+	isCopied atomic.Bool
 	// rollbackError is an errLostState if the log was behind its sync marker when it was opened.
 	rollbackError error
 	// voteFloor is the most up-to-date log among the voters at admission, which has every committed entry. It is
@@ -31,8 +38,8 @@ type logValidationState struct {
 	voteFloor *clusterpb.LogEnd
 	// isWaitingForControl is set once only the control group's answer is missing, and isControlWaived by WaiveControlCheck.
 	isWaitingForControl, isControlWaived atomic.Bool
-	// isWaitingForVoter is whether the latest check of the unproven log lacked the answer of a voter.
-	isWaitingForVoter atomic.Bool
+	// mayLackEntries is whether the latest check of the unproven log lacked the answer of a voter, or found a majority of copies.
+	mayLackEntries atomic.Bool
 }
 
 // comparePositions orders log positions as Raft orders the ends of logs. A term of 0 is unknown.
@@ -58,30 +65,52 @@ func advanceLogGeneration(metadata *clusterpb.ReplicaMetadata) {
 	metadata.LogGeneration = max(metadata.LogGeneration+1, uint64(max(0, time.Now().UnixNano())))
 }
 
-// compareWithSyncMarker classifies a log that has just been opened. It must precede every change to the log.
-func (r *Replica) compareWithSyncMarker(metadata *clusterpb.ReplicaMetadata) error {
+// classifyOpenedLog compares a log with its origin and its sync marker. It must precede every change to the log.
+func (r *Replica) classifyOpenedLog(metadata *clusterpb.ReplicaMetadata) error {
+	// A volume that has moved to another machine is no copy: that is a restart of its host.
+	if changes, err := r.config.LogOrigin.DetectChanges(); changes.IsCopied || err != nil {
+		r.logger.Warn("the log's files are a copy, or their origin cannot be read, so they may be old", "error", err)
+		r.proof.isCopied.Store(true)
+	}
+	isSameMarker, err := r.config.SyncMarker.Supersede(string(metadata.SyncMarkerPath))
+	if err != nil {
+		return err
+	}
+	metadata.SyncMarkerPath = []byte(r.config.SyncMarker.GetPath())
 	generation := metadata.LogGeneration
 	marked, err := r.config.SyncMarker.ReadPosition()
 	switch {
-	case err != nil || marked.Generation == 0 || generation > marked.Generation:
+	case err != nil:
 		return err
-	case generation < marked.Generation || r.log.GetSyncedOffset() < marked.Offset:
+	case generation < marked.Generation || generation == marked.Generation && r.log.GetSyncedOffset() < marked.Offset:
 		r.proof.rollbackError = fmt.Errorf("%w: its log lacks records that this node has synced since its host started",
 			errLostState)
 		// The log can grow past the marker's offset before its fence is stored, so its first write lowers its generation.
 		metadata.LogGeneration = min(generation, marked.Generation-1)
-		return writeMetadata(r.log, metadata)
+	case generation != 0 && generation == marked.Generation && isSameMarker && !r.proof.isCopied.Load():
+		return r.startSyncMarker(generation)
+	default:
+		// The log can also grow past the offset of a marker that this start cannot see.
+		advanceLogGeneration(metadata)
 	}
-	return r.startSyncMarker(generation)
+	return writeMetadata(r.log, metadata)
 }
 
-// startSyncMarker keeps the marker at the log's synced offset from now on.
+// startSyncMarker records the log as proven, and keeps the marker at its synced offset from now on.
 func (r *Replica) startSyncMarker(generation uint64) error {
 	err := r.log.SetSyncObserver(func(offset uint64) error {
 		return r.config.SyncMarker.WritePosition(syncmarker.Position{Generation: generation, Offset: offset})
 	})
-	r.proof.isProven.Store(err == nil)
-	return err
+	if err != nil {
+		return err
+	}
+	// A full disk must not stop the node. With the earlier record, the next start at worst counts as one from a copy.
+	if err := r.config.LogOrigin.Write(); err != nil {
+		r.logger.Warn("cannot record the origin of the log's files", "error", err)
+	}
+	r.proof.isProven.Store(true)
+	r.proof.isCopied.Store(false)
+	return nil
 }
 
 // markLogProven syncs the log, and makes every earlier copy of it old.
@@ -103,7 +132,10 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 	isChecked := r.control.isChecked.Load()
 	witnessIDs, answeredAt := r.control.progress.Load().GetAwaitedGroups(), r.control.answeredAt.Load()
 	needsNoCheck := r.proof.isProven.Load() || answers.hasIndependentLeader || r.peers.getMetadata().AcceptedRecovery != nil
-	r.proof.isWaitingForVoter.Store(!needsNoCheck && answers.absentNodeID != 0)
+	hasCopiedMajority := catalog.HasMajority(r.peers.getMembers(), func(member *clusterpb.Member) bool {
+		return member.NodeId == r.config.NodeID && r.proof.isCopied.Load() || slices.Contains(answers.copiedNodeIDs, member.NodeId)
+	})
+	r.proof.mayLackEntries.Store(!needsNoCheck && (answers.absentNodeID != 0 || hasCopiedMajority))
 	switch {
 	case needsNoCheck:
 		return ""
@@ -115,6 +147,9 @@ func (r *Replica) checkUnprovenLog(answers peerAnswers) (waitReason string) {
 		// Every disk of the group can be old.
 		r.proof.isWaitingForControl.Store(true)
 		absent = "the control group does not answer; a command then needs this group's nodes as its --endpoints"
+	case hasCopiedMajority:
+		return r.reportWait("a majority of the group's disks hold copied files, as after a restore from backups. " +
+			"Start the nodes with their original disks. " + r.describeOverride())
 	case len(witnessIDs) > 0:
 		r.proof.isWaitingForControl.Store(true)
 		return r.reportWait(describeWitnessWait(witnessIDs))

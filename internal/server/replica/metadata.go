@@ -35,13 +35,14 @@ func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
 	r.control.isChecked.Store(r.config.GetGroupProgress == nil || data == nil)
 	if data == nil {
 		advanceLogGeneration(metadata)
+		metadata.SyncMarkerPath = []byte(r.config.SyncMarker.GetPath())
 		r.proof.isProven.Store(true)
 		err = writeMetadata(r.log, metadata)
 	} else if err = proto.Unmarshal(data, metadata); err == nil && metadata.FormatVersion != metadataFormatVersion {
 		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d",
 			metadata.FormatVersion, metadataFormatVersion)
 	} else if err == nil && r.logDamage == nil {
-		err = r.compareWithSyncMarker(metadata)
+		err = r.classifyOpenedLog(metadata)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.log.Close())

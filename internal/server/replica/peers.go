@@ -348,5 +348,6 @@ func (r *Replica) ExchangeStatus(other *clusterpb.ReplicaStatus) (*clusterpb.Rep
 	if err := r.peers.mergeStatus(other); err != nil {
 		return nil, err
 	}
+	r.observeRollback(other)
 	return r.GetStatus(), nil
 }

@@ -36,6 +36,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/mover"
+	"github.com/porchester-graph/bulkmover/move/origin"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
 )
@@ -76,6 +77,8 @@ type Config struct {
 	ActiveVersion *clusterpb.ActiveVersion
 	// SyncMarker is nil if the host has none. The log is then unproven at each start.
 	SyncMarker *syncmarker.Marker
+	// LogOrigin shows whether the log is a file copy. It may be nil.
+	LogOrigin *origin.Record
 	// DiskProbe times the Engine's reads from the disk. It is nil if nothing does.
 	DiskProbe *leadership.DiskProbe
 	// IsStealTimeHidden is the argument of leadership.CPUProbe.Run.

@@ -53,6 +53,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	hardState, _, _ := r.log.InitialState() // It cannot fail.
 	status.Term = hardState.GetTerm()
 	status.NewestMembers, status.NewestMembersPosition = r.peers.getNewestMembers()
+	status.IsLogCopied, status.HasDetectedRollback = r.proof.isCopied.Load(), r.control.hasDetectedRollback.Load()
 	status.Fenced, status.RestoreInProgress = metadata.Fence != nil, metadata.AcceptedRecovery != nil
 	if reason := r.control.admissionWaitReason.Load(); reason != nil {
 		status.Node.FenceReason = *reason

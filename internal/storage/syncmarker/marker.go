@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -73,6 +74,37 @@ func Remove(dataDirectory string) error {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
+}
+
+// GetPath returns the path of the marker's file, or "" for a nil Marker.
+func (m *Marker) GetPath() string {
+	if m == nil {
+		return ""
+	}
+	return m.file.Name()
+}
+
+// pathPattern matches the path of every marker, so that a path from a data directory cannot name another file.
+var pathPattern = regexp.MustCompile(`(^|/)bulkmover-\d+/[0-9a-f]{32}-[0-9a-f]{32}$`)
+
+// Supersede deletes the marker at formerPath, unless that is m itself, as isSame reports. A marker that no longer follows
+// its log would otherwise prove an earlier image of it. An empty formerPath counts as the path of m.
+func (m *Marker) Supersede(formerPath string) (isSame bool, err error) {
+	if !pathPattern.MatchString(formerPath) {
+		return formerPath == "", nil
+	}
+	former, err := os.Lstat(formerPath)
+	if err == nil {
+		if own, err := os.Lstat(m.GetPath()); err == nil && os.SameFile(own, former) {
+			return true, nil
+		}
+		err = os.Remove(formerPath)
+	}
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return false, fmt.Errorf("the node last ran as another user or with another $RUNTIME_DIRECTORY, and cannot delete the sync "+
+		"marker of that run: %w. Start it as before, or delete the directory %s as root", err, filepath.Dir(formerPath))
 }
 
 // ReadPosition returns the argument of the last WritePosition.

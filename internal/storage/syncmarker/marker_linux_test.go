@@ -50,6 +50,34 @@ func TestMarkerBelongsToOneNodeAndDirectory(t *testing.T) {
 	requirePosition("/data", "graph", 1, Position{})
 }
 
+func TestSupersedeDeletesOnlyAnotherMarker(t *testing.T) {
+	directory := useRuntimeDirectory(t)
+	former, formerError := Open("/former", "graph", 1)
+	marker, err := Open("/data", "graph", 1)
+	requireNoError(t, errors.Join(formerError, err))
+	t.Cleanup(func() { requireNoError(t, errors.Join(former.Close(), marker.Close())) })
+	otherFile, link := filepath.Join(directory, "other"), filepath.Join(t.TempDir(), "link")
+	requireNoError(t, errors.Join(os.WriteFile(otherFile, nil, 0o600), os.Symlink(filepath.Dir(directory), link)))
+	for _, test := range []struct {
+		path           string
+		isSame, exists bool
+	}{
+		{"", true, false}, {marker.GetPath(), true, true}, {otherFile, false, true},
+		{filepath.Join(link, filepath.Base(directory), filepath.Base(marker.GetPath())), true, true},
+		{former.GetPath(), false, false}, {former.GetPath(), false, false},
+	} {
+		isSame, err := marker.Supersede(test.path)
+		if _, statError := os.Stat(test.path); err != nil || isSame != test.isSame || (statError == nil) != test.exists {
+			t.Errorf("Supersede returned %t and %v, and Stat %v; expected %+v", isSame, err, statError, test)
+		}
+	}
+	// A marker that cannot be deleted would stay stale.
+	requireNoError(t, os.MkdirAll(filepath.Join(former.GetPath(), "content"), 0o700))
+	if _, err := marker.Supersede(former.GetPath()); err == nil {
+		t.Error("Supersede succeeded although the former marker remains")
+	}
+}
+
 func TestDirectoryThatOtherUsersCanChangeIsRefused(t *testing.T) {
 	for name, replace := range map[string]func(directory string) error{
 		"writable": func(directory string) error { return os.Chmod(directory, 0o777) },

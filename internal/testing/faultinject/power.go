@@ -54,6 +54,7 @@ func (d *volatileDisk) cutPower() (err error) {
 		synced := d.fs.CrashClone(vfs.CrashCloneCfg{})
 		if err = errors.Join(os.RemoveAll(d.directory), syncmarker.Remove(d.directory)); err == nil {
 			_, err = vfs.Clone(synced, vfs.Default, d.directory, d.directory)
+			err = errors.Join(err, ConvertToDiskImage(d.directory))
 		}
 	})
 	return err

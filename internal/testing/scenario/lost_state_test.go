@@ -9,14 +9,16 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
-// backUpDisk copies the data directory of a node, which it kills and starts again. restoreDisk requires
+// backUpDisk takes a disk image of a node, which it kills and starts again. restoreDisk requires
 // that the node is down.
 func (c *testCluster) backUpDisk(id uint64) (restoreDisk func()) {
 	directory, backup := c.getNode(id).DataDirectory, filepath.Join(c.t.TempDir(), "backup")
 	c.applyToNodes(c.KillNode, id)
 	c.requireNoError(os.CopyFS(backup, os.DirFS(directory)))
+	c.requireNoError(faultinject.ConvertToDiskImage(backup))
 	c.applyToNodes(c.StartNode, id)
 	return func() {
 		c.requireNoError(os.RemoveAll(directory))

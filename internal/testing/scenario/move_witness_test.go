@@ -1,14 +1,12 @@
 package scenario
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 // finishMoveWithoutControl releases the cutover of move id at its source, and waits for its delivery.
@@ -119,16 +117,4 @@ func TestRollbackOfAGroupThatOnlyOtherGroupsReachedIsFenced(t *testing.T) {
 	c.setFaults(faultinject.Faults{}, nodeIDs...)
 	c.applyToNodes(c.StartNode, nodeIDs...)
 	c.waitUntilFenced("a disk of the group is old", nodeIDs...)
-}
-
-// See journal/bug-rollback-during-control-outage-gives-two-owners.md.
-func TestKnownIssueRollbackOfWritesThatNoOtherGroupHasSeenIsServed(t *testing.T) {
-	c := startCluster(t)
-	records := c.newRecordSet("resident", sourceGroup)
-	records.putRecord("key", "first")
-	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)
-	c.rollBackLatestWrite(records, func() {})
-	c.applyToNodes(c.StartNode, slices.Concat(listInitialMembers(controlGroup), listInitialMembers(sourceGroup))...)
-	value := c.waitForDirectRead(sourceGroup, records.partition)
-	knownissue.ExpectFailure(t, checkCondition(value == "new", `a read returned %q after "new" was acknowledged`, value))
 }

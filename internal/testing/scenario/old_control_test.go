@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 // rollBackControlAndSource moves a partition, changes its key from "old" to "new", and kills every node. The control
@@ -126,24 +125,6 @@ func TestRebootedControlGroupCreatesNothingUntilEveryGroupHasReported(t *testing
 	waitForRefusal("--lost-groups 2'")
 	c.applyToNodes(c.StartNode, listInitialMembers(destinationGroup)...)
 	waitForRefusal("disks are old")
-}
-
-// See journal/bug-rollback-of-every-disk.md.
-func TestKnownIssueRollbackOfEveryDiskAcrossARebootIsServed(t *testing.T) {
-	c := startCluster(t)
-	records := c.newRecordSet("resident", sourceGroup)
-	records.putRecord("key", "old")
-	restores := []func(){c.backUpGroup(controlGroup), c.backUpGroup(sourceGroup), c.backUpGroup(destinationGroup)}
-	records.putRecord("key", "new")
-	for _, restoreGroup := range restores {
-		restoreGroup()
-	}
-	for _, node := range c.GetNodes() {
-		c.applyToNodes(c.rebootHost, node.ID)
-		c.applyToNodes(c.StartNode, node.ID)
-	}
-	value := c.waitForDirectRead(sourceGroup, records.partition)
-	knownissue.ExpectFailure(t, checkCondition(value == "new", `a read returned %q after "new" was acknowledged`, value))
 }
 
 func TestAcceptanceOfARestoreIsRepeatedAtTheNextControlLeader(t *testing.T) {

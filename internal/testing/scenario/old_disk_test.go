@@ -22,13 +22,14 @@ import (
 // silenceDuration covers a node's wait for the control group and 10 election timeouts.
 const silenceDuration = 5 * time.Second
 
-// backUpGroup copies the data directories of a group, which it kills and starts again. restoreGroup leaves it down.
+// backUpGroup takes disk images of a group, which it kills and starts again. restoreGroup leaves it down.
 func (c *testCluster) backUpGroup(group uint64) (restoreGroup func()) {
 	nodes, backups := listInitialMembers(group), map[uint64]string{}
 	c.applyToNodes(c.KillNode, nodes...)
 	for _, id := range nodes {
 		backups[id] = filepath.Join(c.t.TempDir(), "backup")
 		c.requireNoError(os.CopyFS(backups[id], os.DirFS(c.getNode(id).DataDirectory)))
+		c.requireNoError(faultinject.ConvertToDiskImage(backups[id]))
 	}
 	c.applyToNodes(c.StartNode, nodes...)
 	c.waitUntilCurrent(group)
