@@ -49,9 +49,9 @@ A block snapshot keeps the creation time, and an image of a whole machine also b
 `/etc/machine-id` waited too; the test machine has no UUID, so that half is untested. Taking a missing persistent marker for another machine was rejected: it
 misses whole images, and stops every group whose `/var/tmp` a reboot empties.
 
-## Still open
+## What stays an assumption
 
-`TestKnownIssueMajorityOfRestoredMachineImagesIsServed` shows images that are restored on the same machines. No rule can detect that. Take two histories that are
+No rule can detect images that are restored on the same machines. Take two histories that are
 equal up to a moment at which A and B are imaged, and C is cut off or down:
 
 1. A and B lose power at that moment, and start again.

@@ -59,8 +59,7 @@ for each new group: the records would count as old even if that group is lost, a
 creations, drops, moves and lookup misses wait 2 s for announcements.
 
 **What remains.** If every group that the records know was rolled back with them, or was down whenever the later group ran, only that group knows of itself.
-While it is down or cut off, this is the [rollback of every disk](bug-rollback-of-every-disk.md)
-(`TestKnownIssueUnavailableGroupThatEveryOtherDiskPredatesIsUnknown`). Once it announces itself, one of two partitions with the same name is quarantined.
+While it is down or cut off, this is the [rollback of every disk](bug-rollback-of-every-disk.md). Once it announces itself, one of two partitions with the same name is quarantined.
 Likewise, successors of the control nodes that are down during the restore, and start later, are found out only by the first operation of either control group.
 
 **No fix is possible while that group is down.** Compare a cluster that loses power at the moment of the copies, and never has the later group. Every running

@@ -38,7 +38,7 @@ one more poll of every group, and each unreachable group six relayed calls per s
 **Undetectable.** Suppose that from the copy to the rollback no node outside the group has durably learned an index of its log. Compare that with a
 group that loses power at the moment of the copy. At the next start, the group's disks, its empty memories and everything outside it are the same in
 both cases, so any rule that serves the second serves the first. That needs an outage of the control group or a complete cut, and no move that copied a later
-write; or a copy from the last 2 s, by which the record lags. `TestKnownIssueRollbackOfWritesThatNoOtherGroupHasSeenIsServed` shows it. Closing
+write; or a copy from the last 2 s, by which the record lags. Closing
 it means that a group acknowledges no write without an outside witness, or needs an operator after every power loss.
 
 **Detectable only by waiting.** The first fix let a group start once its only witness had been down for 20 s. It

@@ -1,4 +1,4 @@
-# A rollback of every disk across a reboot is served (open)
+# A rollback of every disk across a reboot is served
 
 Found by a model-run test of the store.
 
@@ -14,4 +14,4 @@ an operator's command after every power loss, which would be given in both cases
 **Mitigation.** If another group has taken part in a later operation, its first report shows the rollback, and [a second owner
 stops serving](bug-two-owners-after-control-and-data-restore.md).
 
-**Test.** `TestKnownIssueRollbackOfEveryDiskAcrossARebootIsServed`, expected to fail.
+**Later.** The proof holds only for block-level images. File copies are [now detected](copied-and-reverted-disks.md), and the rest is an assumption in docs/guarantees.md.

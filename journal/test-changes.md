@@ -151,3 +151,14 @@ The example's group token replaced its comparison of entry times, so the four te
 `TestKnownIssueUpgradedLog…` became `TestLogWithoutAGroupTokenNeedsTheOperator` and `TestPeerWithoutAGroupTokenIsNotCounted`, and the third became
 `TestGroupWithALaggingMemberIsUpgradedAtOnce`. `TestDirectoryOfAnEarlierReleaseJoinsOnlyItsOwnGroup` keeps its checks, and sets the tokens.
 `TestMembersAgreeOnAnIdentityOnlyWithinOneGroup` draws stored identities instead of entry times.
+
+## Copied disks, and the assumption about disks
+
+Four expected failures were deleted, because each builds two histories that no node can tell apart, so no fix could end it. docs/guarantees.md states the assumption instead.
+
+- `TestKnownIssueRollbackOfEveryDiskAcrossARebootIsServed` and `TestKnownIssueRollbackOfWritesThatNoOtherGroupHasSeenIsServed`. Their case with file copies is [fixed](copied-and-reverted-disks.md), and is now `TestMajorityOfFileCopiesWaitsUntilAccepted`.
+- `control.TestKnownIssueUnavailableGroupThatEveryOtherDiskPredatesIsUnknown`. The tests of that group's return remain.
+- The example's `TestKnownIssueMajorityOfRestoredMachineImagesIsServed`.
+
+A node now detects a file copy, which would have hidden the other evidence that the old-disk scenarios test. So `backUpGroup`, `backUpDisk` and the simulated power cut
+call `faultinject.ConvertToDiskImage`, and their nodes see what they saw before. No check changed. `fault-test` does not count the new `log/origin` among the log files that it damages.

@@ -19,7 +19,9 @@ type damageFunction func(random *rand.Rand, path string) (isDamaged bool, err er
 // and not needed again.
 func (f *fault) damageFiles(subdirectory string, damage damageFunction) (hasFired bool, err error) {
 	paths := slices.DeleteFunc(listFiles(filepath.Join(f.node.DataDirectory, subdirectory)),
-		func(path string) bool { return filepath.Base(path) == "LOCK" || filepath.Base(path) == raftlog.OriginName })
+		func(path string) bool {
+			return filepath.Base(path) == "LOCK" || filepath.Base(path) == raftlog.OriginName
+		})
 	f.random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
 	count := 1 + f.random.IntN(3)
 	if subdirectory == "staging" {
