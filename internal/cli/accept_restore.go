@@ -21,8 +21,8 @@ func newGroupAcceptRestoreCommand() *cobra.Command {
 cannot be proven current. Start every node that you have first: the group goes on from the most recent disk.
 
 The acknowledged writes that all of those disks lack are lost. If no disk is a copy, as after a power loss, a majority
-lacks none. Before it serves, a data group deletes its copies of the partitions that have been moved away or dropped
-since. To keep one, save it with "bulkmover node export".
+lacks none. A data group does not serve the partitions that have been moved away or dropped since. It keeps their
+copies in quarantine, and the command names them. "bulkmover node export" saves one.
 
 For group 0, the control group, the command needs no leader. Accept that group first. If it is lost for good, add
 --without-control-group, and pass every node of the data group in --endpoints.
@@ -48,8 +48,11 @@ waits for the other group of each of its moves. To go on without groups that are
 			request.LostGroups = append(request.LostGroups, uint64(id))
 		}
 		status, err := in.client.Admin().AcceptRestore(in.ctx, request)
-		if err != nil || group != 0 {
-			return in.printGroup(status, err)
+		if err != nil {
+			return err
+		}
+		if group != 0 {
+			return in.printRestoredGroup(status)
 		}
 		// A control node answers before its group has elected a leader. This call waits for one.
 		cluster, err := in.client.Admin().GetStatus(in.ctx, &bulkmoverpb.GetStatusRequest{})
@@ -64,6 +67,24 @@ waits for the other group of each of its moves. To go on without groups that are
 	cmd.Flags().UintSliceVar(&lostGroups, "lost-groups", nil,
 		"the `IDs` of lost data groups; no group waits for them, and a rollback that only they know of goes unnoticed")
 	return cmd
+}
+
+// printRestoredGroup is printGroup with the names of the copies that the group keeps without serving them.
+func (in *invocation) printRestoredGroup(group *bulkmoverpb.GroupStatus) error {
+	names := append([]string{}, group.Inventory.GetQuarantinedPartitions()...)
+	view := struct {
+		groupView
+		QuarantinedPartitions []string `json:"quarantined_partitions"`
+	}{newGroupView(group), names}
+	return in.printResult(view, func(table *textTable) {
+		writeNodeTable(table, group)
+		for _, name := range names {
+			table.addRow(fmt.Sprintf("Group %d keeps a quarantined copy of partition %q, which was dropped or moved away.", group.Id, name))
+		}
+		if len(names) > 0 {
+			table.addRow("Save each copy that you need with 'bulkmover node export', before its name is used in this group again.")
+		}
+	})
 }
 
 // acceptWithoutControlGroup starts each endpoint that is a node of group and waits only for the control group.

@@ -11,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // restoreTimeout bounds AcceptRestore's wait for the group to restart, elect a leader and fence its stale epochs.
@@ -72,7 +73,11 @@ func (a *orderedAction) acceptRestore(
 	if err := a.waitForForcedRecovery(ctx, target); err != nil {
 		return nil, err
 	}
-	return a.getFreshStatus(ctx, target), nil
+	status := a.getFreshStatus(ctx, target)
+	if names := status.Inventory.GetQuarantinedPartitions(); len(names) > 0 {
+		a.Logger.Warn("a restored group keeps copies that it does not serve", "restored_group", target.id, "partitions", names)
+	}
+	return status, nil
 }
 
 // checkNotInterrupted must precede a decision that rests on missing answers, because the end of ctx causes those too.
@@ -189,77 +194,28 @@ func (s *session) beginForcedRecovery(groupID, previousCount uint64, restoredNod
 	return nil
 }
 
-// needsDirectoryOwnership reports whether status shows that the group has yet to complete an accepted restore.
-func (s *session) needsDirectoryOwnership(status *bulkmoverpb.GroupStatus) bool {
-	progress := s.recorder.getProgress(status.Id)
-	return status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount &&
-		isForcedRecoveryInProgress(progress) && hasCheckedLeader(status)
-}
-
 // applyDirectoryOwnership completes an accepted restore, or ends the suspension of partitions, if status shows that either is
 // due. The group refuses their reads, writes and move commands until then.
-func (s *session) applyDirectoryOwnership(target *group, status *bulkmoverpb.GroupStatus) (isFenced bool, err error) {
-	restoreCount, isInForcedRecovery := s.recorder.getProgress(target.id).RestoreCount, s.needsDirectoryOwnership(status)
-	suspendedNames := status.Inventory.GetSuspendedPartitions()
-	if !isInForcedRecovery && (len(suspendedNames) == 0 || status.RestoreCount != restoreCount) {
+func (s *session) applyDirectoryOwnership(target *group, status *bulkmoverpb.GroupStatus) (isApplied bool, err error) {
+	if !inspectRecords(s, func(*ownership.Records) bool { return s.awaitsDirectory(status) }) {
 		return false, nil
 	}
-	if err := s.suspendMoves(target.id, restoreCount,
-		func(name string) bool { return isInForcedRecovery || slices.Contains(suspendedNames, name) }); err != nil {
-		return false, err
+	findings, err := s.reconcileGroups(target.id)
+	if err == nil && !findings.HasAppliedDirectory && status.RestoreCount < s.recorder.getProgress(target.id).RestoreCount {
+		err = s.newForcedRecoveryPendingError(target.id)
 	}
-	fence := s.newDirectoryOwnership(target.id, restoreCount)
-	isCovered := func(name string) bool { return fence != nil && !slices.Contains(fence.SuspendedPartitions, name) }
-	switch {
-	case !isInForcedRecovery && !slices.ContainsFunc(suspendedNames, isCovered):
-		return false, nil
-	case fence == nil:
-		return false, s.newForcedRecoveryPendingError(target.id)
-	}
-	return true, s.proposeDirectoryOwnership(target, fence)
+	return findings.HasAppliedDirectory, err
 }
 
-func (s *session) proposeDirectoryOwnership(target *group, fence *clusterpb.ApplyDirectoryOwnership) error {
-	command := &clusterpb.Command{Kind: &clusterpb.Command_ApplyDirectoryOwnership{ApplyDirectoryOwnership: fence}}
-	for {
-		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-		response, err := target.leader.Propose(ctx, command)
-		cancel()
-		if err != nil || response.StoreId == 0 {
-			return err
-		}
-		s.Logger.Warn("a restored group gave up a stale copy", "restored_group", target.id, "store", response.StoreId)
-	}
-}
-
-// newDirectoryOwnership returns nil if the records are old, or can be: another group may own what they assign to this one.
-func (s *session) newDirectoryOwnership(groupID, restoreCount uint64) *clusterpb.ApplyDirectoryOwnership {
+// countBlockedSuspensions counts the suspended moves out of groupID whose destinations do not answer.
+func (s *session) countBlockedSuspensions(groupID uint64) (count int) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if !s.areRecordsConfirmed() {
-		return nil
-	}
-	fence := &clusterpb.ApplyDirectoryOwnership{
-		RestoreCount: restoreCount, LastId: s.lastID, Epochs: map[string]uint64{}, CreationIds: map[string]uint64{},
-		EndsOutgoingMoves: true, PreservesQuarantined: true, RemovedGroupIds: slices.Sorted(maps.Keys(s.removedGroupIDs)),
-	}
-	for name, entry := range s.entries {
-		if entry.Group == groupID {
-			fence.Epochs[name], fence.CreationIds[name] = entry.Epoch, s.getMinStoreOperationID(entry)
+	for id, tracker := range s.trackers {
+		if record := s.moves[id]; isRunning(record) && record.IsSuspended && tracker.source.id == groupID &&
+			!tracker.destination.getLatestPoll().isAnswered {
+			count++
 		}
 	}
-	for _, record := range s.listMovesOfGroup(groupID) {
-		switch {
-		case record.Move.SourceGroup == groupID && isRunning(record) && record.IsSuspended:
-			fence.SuspendedPartitions = append(fence.SuspendedPartitions, record.Move.Partition)
-		case record.Move.SourceGroup == groupID && isRunning(record):
-			fence.ContinuedMoveIds = append(fence.ContinuedMoveIds, record.Move.Id)
-		case record.Move.DestinationGroup != groupID:
-		case record.IsAbortPending:
-			fence.RevokedMoveIds = append(fence.RevokedMoveIds, record.Move.Id)
-		case !hasEnded(record):
-			fence.IncomingMoveIds = append(fence.IncomingMoveIds, record.Move.Id)
-		}
-	}
-	return fence
+	return count
 }

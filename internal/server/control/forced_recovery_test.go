@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -179,6 +180,17 @@ func TestRestoreDoesNotReviveDroppedPartition(t *testing.T) {
 	requireEqual(t, "the partitions", fmt.Sprint(c.groups[1].listOwnedPartitions()), "[]")
 }
 
+func TestRestoreKeepsAndNamesDroppedPartition(t *testing.T) {
+	c := startRestorableCluster(t)
+	restoreCatalog, storeID := c.backUpCatalog(1), c.groups[1].getPartition("p").StoreId
+	mustCall(c, (*Service).DropPartition, &bulkmoverpb.PartitionRequest{Name: "p"})
+	c.restoreGroup(1, restoreCatalog)
+	requireEqual(t, "whether the dropped partition is served", c.groups[1].isServing("p"), false)
+	requireEqual(t, "the store of the dropped partition", c.groups[1].getPartition("p").StoreId, storeID)
+	status := mustCall(c, (*Service).AcceptRestore, &bulkmoverpb.AcceptRestoreRequest{Group: 1})
+	requireEqual(t, "the quarantined partitions", fmt.Sprint(status.Inventory.QuarantinedPartitions), "[p]")
+}
+
 func TestRebuiltSourceRetainsNothing(t *testing.T) {
 	c := startRestorableCluster(t)
 	move := c.completeMove(c.startMove("p", 2, &bulkmoverpb.MoveOptions{KeepSourceMs: 3_600_000}))
@@ -264,7 +276,7 @@ func TestMoveThatAnEarlierReleaseAbortedWithoutRevocationIsResolved(t *testing.T
 	c.groups[1].setLeader(0)
 	requireNoError(t, c.waitForSession().session.Load().editMoveRecord(move.Id, func(record *clusterpb.MoveRecord) {
 		record.AbortReason, record.IsAbortPending = CancelReason, true
-		markAborted(record, CancelReason)
+		ownership.MarkAborted(record, CancelReason, time.Now().UnixMilli())
 	}))
 	c.rebuildGroup(1)
 	c.log.changeLeader()

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // RemoveGroup unregisters a data group that no partition or move refers to, and that reports no store. Only
@@ -144,8 +144,7 @@ func (s *session) releaseSource(ctx context.Context, move *bulkmoverpb.Move) err
 	if err != nil {
 		return err
 	}
-	release := &clusterpb.Command_ReleaseSource{ReleaseSource: &clusterpb.ReleaseSource{MoveId: move.Id}}
-	if err := source.proposeCommand(ctx, &clusterpb.Command{Kind: release}); err != nil && !isRejected(err) {
+	if err := source.proposeCommand(ctx, ownership.NewReleaseCommand(move.Id)); err != nil && !isRejected(err) {
 		return convertWriteError(source.id, err)
 	}
 	return nil
@@ -163,8 +162,7 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 	ctx, cancel := s.newCallContext(ctx, pollTimeout)
 	defer cancel()
 	for _, record := range records {
-		if source == nil || record.Move.SourceGroup != id ||
-			getState(record) != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
+		if source == nil || record.Move.SourceGroup != id || !ownership.IsAborted(record) {
 			continue
 		}
 		destination, err := s.getGroup(record.Move.DestinationGroup)
@@ -177,7 +175,7 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 			if spec, nodes := proto.CloneOf(outgoing.Spec), s.getNodes(destination); !hasSameNodes(spec.Destination.Nodes, nodes) {
 				// No tracker follows an aborted move. The repeated command also repeats a failed update.
 				spec.Destination.Nodes, spec.Revision = nodes, spec.Revision+1
-				_ = source.proposeCommand(ctx, newPutMoveCommand(spec))
+				_ = source.proposeCommand(ctx, ownership.NewPutMoveCommand(spec))
 			}
 			return bulkmoverpb.NewInvalid(
 				"group %d has not delivered the abort of move %d; repeat the command once group %d is available",
@@ -246,15 +244,11 @@ func (s *session) newGroupInUseError(id uint64, record *clusterpb.MoveRecord) er
 	}
 }
 
-// listMovesOfGroup returns, oldest first, the moves from or to the group that are open or need a tracker. It
-// requires mutex.
-func (s *session) listMovesOfGroup(id uint64) (records []*clusterpb.MoveRecord) {
-	for _, record := range s.moves {
-		isInvolved := record.Move.SourceGroup == id || record.Move.DestinationGroup == id
-		if isInvolved && (isQueued(record) || needsTracker(record)) {
-			records = append(records, record)
-		}
-	}
-	slices.SortFunc(records, func(a, b *clusterpb.MoveRecord) int { return cmp.Compare(a.Move.Id, b.Move.Id) })
-	return records
+// listMovesOfGroup requires mutex.
+func (s *session) listMovesOfGroup(id uint64) []*clusterpb.MoveRecord {
+	return s.getRecordsView().ListMovesOfGroup(id)
+}
+
+func (s *session) isDroppedSince(move *bulkmoverpb.Move) bool {
+	return ownership.IsDroppedSince(s.getEntry(move.Partition), move)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // This file compares the records with the inventory that each poll brings.
@@ -38,7 +39,7 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 	target.otherControlNodes = otherControlNodes
 	s.mutex.Unlock()
 	return s.runTransaction(func(changes *changeSet) error {
-		unknownID := cmp.Or(target.record.UnknownOperationId, s.findUnknownOperation(target.record, inventory))
+		unknownID := cmp.Or(target.record.UnknownOperationId, s.getRecordsView().FindUnknownOperation(target.record, inventory))
 		if s.removedGroupIDs[target.id] || unknownID == 0 && len(otherControlNodes) > 0 {
 			return nil
 		}
@@ -60,20 +61,6 @@ func (s *session) resumeStartedMoves(changes *changeSet, inventory *bulkmoverpb.
 			markRunning(changes.editMove(record))
 		}
 	}
-}
-
-// findUnknownOperation returns the ID of an operation in inventory that the records have not sent to the group of
-// record, or 0. It requires mutex.
-func (s *session) findUnknownOperation(record *clusterpb.GroupRecord, inventory *bulkmoverpb.GroupInventory) uint64 {
-	if highestID := inventory.GetHighestOperationId(); highestID > record.GetLastId() {
-		return highestID
-	}
-	for _, owned := range inventory.GetOwnedPartitions() {
-		if isQueued(s.moves[owned.OperationId]) {
-			return owned.OperationId
-		}
-	}
-	return 0
 }
 
 func describeOldRecords(record *clusterpb.GroupRecord) string {
@@ -174,11 +161,10 @@ func (s *session) collectGarbage(ctx context.Context, target *group, inventory *
 	if s.findOldRecords() != "" {
 		return
 	}
-	for name, moveID := range inventory.GetIncomingMoveIds() {
-		// The discard of a suspended partition would be repeated until the poll's timeout, and only polls end a suspension.
-		if s.isCopyObsolete(target.id, name, moveID) && !slices.Contains(inventory.SuspendedPartitions, name) {
-			_ = target.proposeCommand(ctx, newDiscardCommand(name, moveID))
-		}
+	for _, discard := range inspectRecords(s, func(records *ownership.Records) []*clusterpb.Command {
+		return records.ListGarbage(target.id, inventory)
+	}) {
+		_ = target.proposeCommand(ctx, discard)
 	}
 	if inventory.GetAbsentNameCount() <= maxAbsentNames || s.getGroupRecord(target).GetLastId() == target.endedThroughID {
 		return
@@ -187,20 +173,6 @@ func (s *session) collectGarbage(ctx context.Context, target *group, inventory *
 	if target.proposeCommand(ctx, &clusterpb.Command{Kind: &clusterpb.Command_ForgetNames{ForgetNames: forget}}) == nil {
 		target.endedThroughID = forget.EndedThroughId
 	}
-}
-
-// isCopyObsolete reports whether partition name was dropped, or moved to another group than groupID, after move moveID.
-// The source of that move normally has its copy discarded, but it may have been rebuilt first.
-func (s *session) isCopyObsolete(groupID uint64, name string, moveID uint64) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	entry := s.entries[name]
-	return entry == nil || entry.OperationId > moveID || entry.CompletedMoveId > moveID && entry.Group != groupID
-}
-
-func newDiscardCommand(name string, moveID uint64) *clusterpb.Command {
-	discard := &clusterpb.DiscardIncoming{MoveId: moveID, Partition: name}
-	return &clusterpb.Command{Kind: &clusterpb.Command_DiscardIncoming{DiscardIncoming: discard}}
 }
 
 func (s *session) newForgetNames(target *group) *clusterpb.ForgetNames {
@@ -216,4 +188,8 @@ func (s *session) newForgetNames(target *group) *clusterpb.ForgetNames {
 		forget.OpenNames = append(forget.OpenNames, record.Move.Partition)
 	}
 	return forget
+}
+
+func newDiscardCommand(name string, moveID uint64) *clusterpb.Command {
+	return ownership.NewDiscardCommand(name, moveID)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -19,8 +20,7 @@ import (
 const witnessCallTimeout = 1500 * time.Millisecond
 
 func (w *progressRecorder) getLogHistory(groupID uint64) *clusterpb.LogHistory {
-	progress := w.getProgress(groupID)
-	return &clusterpb.LogHistory{Incarnation: progress.Incarnation, RestoreCount: progress.RestoreCount}
+	return getHistory(w.getProgress(groupID)).Encode()
 }
 
 // historyHolder is a message with the fields of a LogHistory.
@@ -29,10 +29,13 @@ type historyHolder interface {
 	GetRestoreCount() uint64
 }
 
+func getHistory(holder historyHolder) ownership.History {
+	return ownership.History{Incarnation: holder.GetIncarnation(), RestoreCount: holder.GetRestoreCount()}
+}
+
 // hasHistory reports whether history is known, and is that of holder.
 func hasHistory(holder historyHolder, history *clusterpb.LogHistory) bool {
-	return history.GetIncarnation() != 0 && holder.GetIncarnation() == history.Incarnation &&
-		holder.GetRestoreCount() == history.RestoreCount
+	return getHistory(holder).Matches(history)
 }
 
 // getWitnessedHistory returns the history of groupID, one of the groups of the move of record, that the move witnesses.
@@ -134,30 +137,4 @@ func (s *session) consultLeader(ctx context.Context, record *clusterpb.MoveRecor
 		return fmt.Errorf("no current replica of group %d has answered", witness.id)
 	}
 	return err
-}
-
-// updateHistories sets the SourceHistory and DestinationHistory of the undecided move of record to the current
-// histories after a forced recovery or an upgrade, unless it has an index of an abandoned history.
-// Its source learns none of the destination before the decision.
-func (s *session) updateHistories(tracker *moveTracker, record *clusterpb.MoveRecord) error {
-	source, destination := s.recorder.getLogHistory(tracker.source.id), s.recorder.getLogHistory(tracker.destination.id)
-	if hasHistory(source, record.SourceHistory) && hasHistory(destination, record.DestinationHistory) {
-		return nil
-	}
-	for target, history := range map[*group]*clusterpb.LogHistory{tracker.source: source, tracker.destination: destination} {
-		if poll := target.getLatestPoll(); !poll.isAnswered || !hasHistory(poll.status, history) {
-			return nil
-		}
-	}
-	// A frozen source can still apply a commit that rests on the destination's abandoned history. If it is not frozen now,
-	// only the present history can prepare its next attempt.
-	if report, err := s.fetchCurrentReport(tracker.source, record.Move.Partition); err != nil || report.Partition.GetState() != catalog.Serving {
-		return err
-	}
-	if canContinue, err := s.canContinueMove(tracker, record); !canContinue {
-		return err
-	}
-	return s.editMoveRecord(tracker.id, func(edited *clusterpb.MoveRecord) {
-		edited.SourceHistory, edited.DestinationHistory = source, destination
-	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 const (
@@ -261,7 +262,7 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 		case isQueued(record):
 			// The source can have started a move that old records show as queued.
 			err = current.checkRecordsConfirmed()
-			markAborted(changes.editMove(record), CancelReason)
+			ownership.MarkAborted(changes.editMove(record), CancelReason, time.Now().UnixMilli())
 		case isRunning(record) && record.AbortReason == "":
 			changes.editMove(record).AbortReason = CancelReason
 		}
@@ -307,11 +308,4 @@ func (s *session) waitForCancellation(ctx context.Context, id uint64) error {
 	}
 	return newOutcomeUnknown("the cancellation of move %d is recorded but not confirmed; "+
 		"the source group will abort the move unless it has committed the cutover", id)
-}
-
-func markAborted(record *clusterpb.MoveRecord, reason string) {
-	record.Move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_ABORTED
-	record.Move.Progress.AbortReason = reason
-	record.Move.Progress.SourceRetained = false
-	record.Move.EndedUnixMs = time.Now().UnixMilli()
 }

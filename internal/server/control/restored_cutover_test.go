@@ -62,10 +62,7 @@ func TestCommitThatAppliesAfterTheRestoreOfItsDestinationIsReverted(t *testing.T
 	}
 	c.restoreGroup(2, restoreDestination)
 	current := c.waitForSession().session.Load()
-	current.mutex.RLock()
-	tracker, record := current.trackers[move.Id], current.moves[move.Id]
-	current.mutex.RUnlock()
-	requireNoError(t, current.updateHistories(tracker, record))
+	requireNoError(t, current.reconcileMove(t.Context(), current.copyTracker(move.Id), current.getTrackedMove(move.Id)))
 
 	c.applyCommand(1, &clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}})
 	c.requireSourceIsOnlyOwner(move)

@@ -46,9 +46,9 @@ func TestAcceptedSourceGivesUpAPartitionWhoseCommitItHasLost(t *testing.T) {
 	c.groups[1].setLeader(0)
 	c.commitMove(move)
 	c.restoreGroup(1, restoreSource)
-	waitUntil(t, "the stale copy is deleted", func() bool {
+	waitUntil(t, "the stale copy is quarantined", func() bool {
 		requireEqual(t, "whether the source serves", c.groups[1].isServing("p"), false)
-		return c.groups[1].getPartition("p").State == catalog.Absent
+		return c.groups[1].getPartition("p").Incoming.GetIsQuarantined()
 	})
 	c.requireRoute("p", 2, 2)
 }
@@ -78,10 +78,7 @@ func TestSourceCopyIsReleasedAfterARestoredDestinationHasForgottenTheLaterMove(t
 	c.groups[3].setLeader(0)
 	c.rebuildGroup(2)
 	current := c.waitForSession().session.Load()
-	current.mutex.RLock()
-	tracker := current.trackers[first.Id]
-	current.mutex.RUnlock()
-	_ = current.releaseForgottenMove(newShortContext(t), tracker, first)
+	_ = current.reconcileMove(newShortContext(t), current.copyTracker(first.Id), current.getTrackedMove(first.Id))
 	requireEqual(t, "whether the copy is released while the owner is down", c.groups[1].getMove(first.Id).Finished, false)
 	c.resumeGroup(3)
 	waitUntil(t, "the copy is released", func() bool { return c.groups[1].getMove(first.Id).Finished })

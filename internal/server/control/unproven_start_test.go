@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // backUpRecords returns a function that starts the control group on its present records.
@@ -41,7 +42,8 @@ func (c *testCluster) requireRestorePending(groupID uint64) {
 	requireNoError(c.t, err)
 	waitUntil(c.t, "the group has answered", func() bool { return current.refreshGroup(c.t.Context(), target, time.Now()).status != nil })
 	if current.findOldRecords() != "" {
-		requireNoError(c.t, current.checkOwners())
+		_, err := current.reconcileGroups(inspectRecords(current, func(records *ownership.Records) []uint64 { return records.Groups.ListGroupIDs() })...)
+		requireNoError(c.t, err)
 	}
 	var restoreCount uint64
 	c.groups[groupID].runLocked(func() { restoreCount = c.groups[groupID].catalog.GetRestoreCount() })

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// A restore deletes each store that the directory does not assign to its group. The directory of an earlier release can
+// A restore stops serving each store that the directory does not assign to its group. The directory of an earlier release can
 // be wrong about a served store, so the first poll after an upgrade corrects it.
 // See journal/bug-restore-deletes-upgraded-partition.md.
 
@@ -55,15 +54,4 @@ func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupS
 		}
 	}
 	return err
-}
-
-// getMinStoreOperationID returns the lowest ID of a creation or move whose store can belong to entry. It requires mutex.
-func (s *session) getMinStoreOperationID(entry *clusterpb.DirectoryEntry) uint64 {
-	switch {
-	case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
-		return entry.OperationId
-	case !s.groups[entry.Group].record.HasCheckedEntries:
-		return 0
-	}
-	return cmp.Or(entry.ServedOperationId, entry.OperationId)
 }

@@ -1,0 +1,52 @@
+package ownership
+
+import (
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// reconcileKeptCopy records that the source of a completed move has released or lost its copy, if outgoing shows that.
+func (d *decision) reconcileKeptCopy(outgoing *clusterpb.OutgoingMove) Actions {
+	if outgoing != nil && !outgoing.Finished {
+		d.releaseForgottenCopy()
+		d.compareKeptCopy()
+		return Actions{}
+	}
+	// The source forgets the partition's latest move only in a rebuild or a restore, and then its redirect too.
+	if entry := d.Entries[d.move.Move.Partition]; outgoing == nil && entry.GetCompletedMoveId() == d.move.Move.Id {
+		source := d.readReport(ReadSource)
+		if source == nil || catalog.IsOwned(source.Partition) || catalog.IsAwaitingActivation(source.Partition) ||
+			catalog.GetRedirectEpoch(source.Partition) == entry.Epoch {
+			return Actions{}
+		}
+	}
+	return editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.Move.Progress.SourceRetained = false })
+}
+
+// releaseForgottenCopy releases the kept copy if its partition has since been dropped or is served elsewhere. The
+// destination normally tells the source that, but a restore or a rebuild can erase its record.
+func (d *decision) releaseForgottenCopy() {
+	move := d.move.Move
+	if !d.isCopyObsolete(move.DestinationGroup, move.Partition, move.Id) || !d.Groups.GetGroup(move.DestinationGroup).IsAnswering {
+		return
+	}
+	destination := d.readReport(ReadDestinationReplica)
+	if destination == nil || destination.Partition.GetHighestId() > move.Id || destination.Partition.GetIncoming().GetId() == move.Id {
+		return
+	}
+	// The kept copy can otherwise be the only one.
+	if IsDroppedSince(d.Entries[move.Partition], move) || d.readReport(ReadOwner) != nil {
+		_ = d.proposeAll(newProposal(move.SourceGroup, "release", "", NewReleaseCommand(move.Id))) // The next round repeats it.
+	}
+}
+
+// compareKeptCopy sets Findings.IsKeptCopyNewer, unless a destination that was restored does not answer.
+func (d *decision) compareKeptCopy() {
+	if !d.hasDestinationRecovered() {
+		d.findings.IsKeptCopyNewer = new(false)
+	} else if d.Groups.GetGroup(d.move.Move.DestinationGroup).IsAnswering {
+		if destination := d.readReport(ReadDestination); destination != nil {
+			d.findings.IsKeptCopyNewer = new(catalog.IsOwnedSinceBefore(destination.Partition, d.move.Move.Id))
+		}
+	}
+}

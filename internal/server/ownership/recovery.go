@@ -1,0 +1,128 @@
+package ownership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// A group in a forced recovery serves nothing until it has applied an ApplyDirectoryOwnership. Each claim that it may not
+// keep is quarantined before that command, which would delete the store at cluster version 4.
+
+// AwaitsDirectory reports whether the group, which has reported inventory, needs an ApplyDirectoryOwnership: to complete
+// its forced recovery, or to end a suspension. The inventory needs no claims.
+func (g Group) AwaitsDirectory(inventory *Inventory) bool {
+	if g.Record != nil && inventory.History.RestoreCount < g.History.RestoreCount {
+		return g.IsRecovering && inventory.IsChecked && inventory.History.Incarnation == g.History.Incarnation
+	}
+	return g.Record != nil && inventory.History.RestoreCount == g.History.RestoreCount && len(inventory.SuspendedNames) > 0
+}
+
+// recoverFromDirectory gives the group with groupID and inventory the claims that the confirmed records assign to it.
+func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
+	command := d.newDirectoryOwnership(groupID)
+	isRecovering := inventory.History.RestoreCount < command.RestoreCount
+	isCovered := func(name string) bool {
+		return (isRecovering || slices.Contains(inventory.SuspendedNames, name)) && !slices.Contains(command.SuspendedPartitions, name)
+	}
+	if !isRecovering && !slices.ContainsFunc(inventory.SuspendedNames, isCovered) {
+		return
+	}
+	var quarantines []Proposal
+	for _, claim := range inventory.Claims {
+		id := claim.OperationID
+		if isCovered(claim.Name) && !d.isAssigned(claim) && id <= d.LastID &&
+			!slices.Contains(command.IncomingMoveIds, id) && !slices.Contains(command.RevokedMoveIds, id) {
+			quarantines = append(quarantines, newQuarantine(claim, d.getProtectedThroughID(claim)))
+		}
+	}
+	if d.proposeAll(quarantines...) == nil {
+		d.findings.HasAppliedDirectory = d.proposeAll(newOwnershipProposal(groupID, command)) == nil
+	}
+}
+
+// isAssigned reports whether the directory assigns every key of claim to its group, and not only those of a later
+// partition of the same name.
+func (d *decision) isAssigned(claim Claim) bool {
+	entry := d.Entries[claim.Name]
+	return entry.GetGroup() == claim.GroupID && claim.OperationID >= d.getMinStoreOperationID(entry) &&
+		claim.isWithin(d.Bounds[claim.Name])
+}
+
+// getMinStoreOperationID returns the lowest ID of a creation or move whose store can belong to entry.
+func (d *decision) getMinStoreOperationID(entry *clusterpb.DirectoryEntry) uint64 {
+	switch {
+	case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
+		return entry.OperationId
+	case !d.Groups.GetGroup(entry.Group).Record.HasCheckedEntries:
+		return 0 // The directory of an earlier release can be wrong about the ID.
+	}
+	return cmp.Or(entry.ServedOperationId, entry.OperationId)
+}
+
+// getProtectedThroughID lets only an open move that brings a later version of the same partition replace the store of claim.
+func (d *decision) getProtectedThroughID(claim Claim) uint64 {
+	move := d.Moves[d.OpenMoveIDs[claim.Name]].GetMove()
+	if move.GetDestinationGroup() == claim.GroupID && d.Entries[claim.Name].GetOperationId() <= claim.OperationID {
+		return move.Id - 1
+	}
+	return d.LastID
+}
+
+func (d *decision) newDirectoryOwnership(groupID uint64) *clusterpb.ApplyDirectoryOwnership {
+	command := &clusterpb.ApplyDirectoryOwnership{
+		RestoreCount: d.Groups.GetGroup(groupID).History.RestoreCount, LastId: d.LastID,
+		Epochs: map[string]uint64{}, CreationIds: map[string]uint64{},
+		EndsOutgoingMoves: true, PreservesQuarantined: true, RemovedGroupIds: slices.Sorted(maps.Keys(d.RemovedGroupIDs)),
+	}
+	for name, entry := range d.Entries {
+		if entry.Group == groupID {
+			command.Epochs[name], command.CreationIds[name] = entry.Epoch, d.getMinStoreOperationID(entry)
+		}
+	}
+	for _, record := range d.ListMovesOfGroup(groupID) {
+		switch move := record.Move; {
+		case move.SourceGroup == groupID && IsRunning(record) && record.IsSuspended:
+			command.SuspendedPartitions = append(command.SuspendedPartitions, move.Partition)
+		case move.SourceGroup == groupID && IsRunning(record):
+			command.ContinuedMoveIds = append(command.ContinuedMoveIds, move.Id)
+		case move.DestinationGroup != groupID:
+		case record.IsAbortPending:
+			command.RevokedMoveIds = append(command.RevokedMoveIds, move.Id)
+		case !HasEnded(record):
+			command.IncomingMoveIds = append(command.IncomingMoveIds, move.Id)
+		}
+	}
+	return command
+}
+
+func newOwnershipProposal(groupID uint64, command *clusterpb.ApplyDirectoryOwnership) Proposal {
+	return newProposal(groupID, "apply directory", "",
+		&clusterpb.Command{Kind: &clusterpb.Command_ApplyDirectoryOwnership{ApplyDirectoryOwnership: command}})
+}
+
+// recoverFromGroups lets the groups with waitingIDs keep each claim that no better one overlaps. They serve only once
+// every group that is not declared lost has reported the same claims twice, and every other claim is quarantined.
+func (d *decision) recoverFromGroups(waitingIDs []uint64) {
+	first, second, claims := d.readSurvey(0), d.readSurvey(1), d.listStableClaims()
+	isStable := len(claims) == len(first.listClaims()) && len(claims) == len(second.listClaims())
+	for _, id := range d.Groups.ListGroupIDs() {
+		isStable = isStable && (first[id] != nil && second[id] != nil || d.Groups.GetGroup(id).Record.IsDeclaredLost)
+	}
+	var quarantines, completions []Proposal
+	for _, cluster := range groupByOverlap(claims) {
+		_, superseded := d.selectOwners(cluster)
+		quarantines = append(quarantines, superseded...)
+	}
+	if d.proposeAll(quarantines...) != nil || !isStable {
+		return
+	}
+	for _, id := range waitingIDs {
+		// This command covers no operation.
+		command := &clusterpb.ApplyDirectoryOwnership{RestoreCount: d.Groups.GetGroup(id).History.RestoreCount}
+		completions = append(completions, newOwnershipProposal(id, command))
+	}
+	d.findings.HasAppliedDirectory = d.proposeAll(completions...) == nil
+}

@@ -1,0 +1,132 @@
+package ownership
+
+import (
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// A source that cannot be trusted may return with any decision that it could have made, so only the destination's
+// catalog ends its move:
+//
+//   - The destination has activated the move. The move is completed.
+//   - The destination accepts RevokeIncoming, and so never activates it. The move is aborted, and a source that returns
+//     with a commit reverts that.
+//
+// The destination's copy of a revoked move may be the partition's only one. It is kept until the source is back with the
+// partition, or until the partition is dropped.
+
+const lostCopyReason = "the accepted restore of the destination lacks the copy that the source committed"
+
+// endAtDestination completes the running move if its destination has activated it. Otherwise, if the record asks for an
+// abort, it revokes the move there.
+func (d *decision) endAtDestination() Actions {
+	if d.move.AbortReason != "" {
+		return d.revokeMove(d.move.AbortReason)
+	}
+	return d.completeIfActivated()
+}
+
+func (d *decision) completeIfActivated() Actions {
+	destination := d.readReport(ReadDestinationReplica)
+	if destination == nil || destination.Partition.GetState() != catalog.Serving || destination.Partition.Incoming.GetId() != d.move.Move.Id {
+		return Actions{}
+	}
+	return d.completeMove(d.move, destination.Partition.Epoch, func(edited *clusterpb.MoveRecord) {
+		progress := edited.Move.Progress
+		if summary := destination.Partition.Incoming.CommittedSummary; summary != nil {
+			// The source commits only if both ends have this summary.
+			progress.SourceDigest, progress.DestinationDigest = summary.FormatDigest(), summary.FormatDigest()
+			progress.TotalBytes = summary.LogicalBytes
+		}
+		progress.CopiedBytes, progress.SourceRetained = progress.TotalBytes, true
+	})
+}
+
+// revokeMove aborts the running move with reason, or completes it if its destination has activated it.
+func (d *decision) revokeMove(reason string) Actions {
+	move := d.move.Move
+	if !d.move.IsRevocationStarted {
+		return editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.IsRevocationStarted, edited.AbortReason = true, reason })
+	}
+	revocation := &clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{
+		RevokeIncoming: &clusterpb.RevokeIncoming{MoveId: move.Id, Partition: move.Partition, PreventsActivation: true},
+	}}
+	switch err := d.proposeAll(newProposal(move.DestinationGroup, "revoke", "", revocation)); {
+	case isRejected(err):
+		return d.completeIfActivated()
+	case err != nil:
+		return Actions{}
+	}
+	return editMove(d.move, func(edited *clusterpb.MoveRecord) {
+		edited.Move.Progress.CopiedBytes = d.LastProgress.GetCopiedBytes()
+		edited.Move.Progress.CopiedBytesUnknown = d.LastProgress == nil || d.LastProgress.CopiedBytesUnknown
+		MarkAborted(edited, edited.AbortReason, d.UnixMs)
+		edited.IsAbortPending = true
+	})
+}
+
+// cancelCommittedMove withdraws the abort that the record asks for, because the source has committed attempt. If the
+// destination may be unable to activate the move, after a revocation or the loss of its copy, it revokes it instead.
+func (d *decision) cancelCommittedMove(attempt uint64) Actions {
+	if !d.move.IsRevocationStarted {
+		if destination := d.readReport(ReadDestinationReplica); destination == nil || d.isPreparedFor(destination, attempt) {
+			return editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.AbortReason = "" })
+		}
+	}
+	return d.revokeMove(d.move.AbortReason)
+}
+
+// revokeIfCopyIsLost returns a partition to its source if outgoing has committed, and a forced recovery has left the
+// destination unable to activate it. No group would serve the partition otherwise.
+func (d *decision) revokeIfCopyIsLost(outgoing *clusterpb.OutgoingMove) Actions {
+	if !IsRunning(d.move) || outgoing.Delivered || d.move.DestinationHistory == nil || !d.hasDestinationRecovered() {
+		return Actions{}
+	}
+	if destination := d.readReport(ReadDestination); destination == nil || d.isPreparedFor(destination, outgoing.Attempt) {
+		return Actions{}
+	}
+	return d.revokeMove(lostCopyReason)
+}
+
+// hasDestinationRecovered reports whether the destination has completed a forced recovery since the record's history.
+func (d *decision) hasDestinationRecovered() bool {
+	destination := d.Groups.GetGroup(d.move.Move.DestinationGroup)
+	return destination.History.RestoreCount > d.move.DestinationHistory.GetRestoreCount() && !destination.IsRecovering
+}
+
+// isPreparedFor reports whether the destination, which has sent the report, can activate attempt or has done so.
+func (d *decision) isPreparedFor(destination *Report, attempt uint64) bool {
+	incoming := destination.Partition.GetIncoming()
+	return incoming.GetId() == d.move.Move.Id && !incoming.IsRevoked && incoming.PreparedAttempt >= max(attempt, 1)
+}
+
+// deliverPendingAbort tells a source that has the partition of the abort, and the source then tells the destination. If
+// the source has lost the partition, it tells the destination itself, once the partition is dropped.
+func (d *decision) deliverPendingAbort() Actions {
+	move := d.move.Move
+	var err error
+	if IsDroppedSince(d.Entries[move.Partition], move) {
+		err = d.proposeAll(newProposal(move.DestinationGroup, "discard", "", NewDiscardCommand(move.Partition, move.Id)))
+	} else {
+		source := d.readReport(ReadSource)
+		if source == nil || d.hasLostPartition(source) {
+			d.findings.IsSourceRebuilt = new(source != nil)
+			return Actions{}
+		}
+		err = d.proposeAbort(&clusterpb.AbortMove{IsRevoked: d.move.IsRevocationStarted, RequiresPartition: true})
+		if messagepb.GetRefusal(err).GetReason() == messagepb.Refusal_REASON_NOT_FOUND {
+			// The read has seen an earlier partition of this name or its redirect, or has preceded a restore.
+			d.findings.IsSourceRebuilt = new(true)
+			return Actions{}
+		}
+		if err == nil {
+			// The destination's nodes may have changed meanwhile. PutMove only updates the spec of a move that has ended.
+			err = d.proposeSpec()
+		}
+	}
+	if err != nil && !isRejected(err) {
+		return Actions{}
+	}
+	return editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.IsAbortPending = false })
+}
