@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -85,7 +86,7 @@ func (s *session) getRoute(name string) (*bulkmoverpb.Route, error) {
 func (s *session) findEntry(name string) (*clusterpb.DirectoryEntry, error) {
 	entry := s.entries[name]
 	if entry == nil {
-		return nil, newNotFound("partition %q does not exist", name)
+		return nil, cmp.Or(s.checkDenialSafe(), newNotFound("partition %q does not exist", name))
 	}
 	if entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
 		return nil, newNotFound("partition %q does not exist yet: group %d has not confirmed its creation",

@@ -90,6 +90,18 @@ func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb
 	return nil
 }
 
+// describeFormationConflict returns a conflict for status, which is that of target, or "". It requires mutex.
+func (s *session) describeFormationConflict(target *group, status *bulkmoverpb.GroupStatus) string {
+	if err := s.checkNoEarlierControlGroup(); err != nil && target.id == controlGroupID {
+		return "No partition can be found or created, because " + getMessage(err) + "."
+	}
+	if request := target.formation.Load(); request.isRecent() && status.LeaderNodeId == 0 &&
+		request.incarnation != s.recorder.getProgress(target.id).Incarnation {
+		return "No leader is elected, because " + describeRebuildWait(target.id) + "."
+	}
+	return ""
+}
+
 // RebuildGroup lets the voters of a data group, which run with empty disks, form it again. It returns once the group
 // serves. The group's earlier disks never serve again.
 func (s *Service) RebuildGroup(

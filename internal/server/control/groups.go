@@ -68,6 +68,8 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	case status.Inventory.GetHighestOperationId() != 0:
 		return bulkmoverpb.NewInvalid("group %d has held partitions that this control group has no record of; "+
 			"see docs/lost-quorum.md", id)
+	case status.Inventory.GetRegistry() != nil && !s.isOwnRegistry(status.Inventory.Registry):
+		return bulkmoverpb.NewInvalid("group %d belongs to an earlier control group; see docs/lost-quorum.md", id)
 	}
 	return s.runTransaction(func(changes *changeSet) error {
 		if err := s.checkRegisteringVersion(status); err != nil {

@@ -140,6 +140,9 @@ func (s *session) addForcedRecoveryConflicts(statuses []*bulkmoverpb.GroupStatus
 			}
 		}
 		if target := s.groups[status.Id]; target != nil {
+			if conflict := s.describeFormationConflict(target, status); conflict != "" {
+				conflicts = append(conflicts, conflict)
+			}
 			if conflict := target.describeDuplicate(); conflict != "" {
 				conflicts = append(conflicts, conflict)
 			}

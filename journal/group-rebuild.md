@@ -1,0 +1,34 @@
+# A known group is rebuilt only on command
+
+**Problem.** Three empty disks counted as a rebuild. In a model-run test, a group's hosts started without their data volumes. The group formed again, took a move, and
+the source deleted its copy. Once the volumes were back, the partition existed only in the directories that they hid.
+
+**Invariant** (control/group_formation.go). A registered group forms only as the incarnation that its record in the control group names. An incarnation is the random
+replica ID that the group's lowest node draws for its empty disk. Waiting nodes send theirs, and `group rebuild` stores it in one write with its sequence number. That write also
+lists the former incarnation as superseded.
+
+| Option | Verdict |
+| --- | --- |
+| Wait only if the directory assigns the group a partition | An empty group can hold kept copies and the decisions of moves, and its disks would return beside a second group. |
+| A flag in the group's record that the first formation clears | A new field, so nothing before `finalize-upgrade`. A flag that nobody uses also waits for the next unmounted start. |
+| Name the incarnation in advance | Chosen. Other disks have another ID, so nothing has to be cleared, and the previous release reads the record. The nodes must run before the command. |
+
+The command uses only a request that arrives after it has started. An earlier one can be from before the volumes were mounted.
+
+**The former disks.** A node with a superseded incarnation was already fenced, and no leader admits a node whose status it has refused, so none discards its log. Two paths were open.
+A poll accepted such a group from the recorded voters, and `accept-restore` made it the group again, without all that the rebuilt one had received. Both now refuse.
+The price is that a backup from before a rebuild can only be exported.
+
+A poll still accepts an incarnation that the record has never seen, from exactly the recorded voters. A restored control group can lack the permission, and refusing would leave
+no command that ends the outage. So data nodes of the previous release keep forming by themselves until they are upgraded.
+
+**An unreachable control group** already kept an empty data group waiting. One with old disks could lack the group, and now answers only after its first polls have brought the registries.
+
+**An empty control group** knows no data node, so nothing can keep it from forming. It then denied every partition, and let empty data groups form. Now, while it has
+issued no operation and a group with operations of another control group announces itself, it answers neither (control/earlier_control_group.go), and it never registers a group that has another one's registry.
+A stray group therefore cannot stop a cluster that is in use. `fault-test` then found a denial 0.2 s after the election, before any announcement. Empty records now deny
+no name for 4.5 s. A creation does not wait, because every new cluster would; it needs a data group that has formed from empty disks in the same seconds, and does not end the check. If every data group that
+has partitions is down, nothing can tell the control group from a new one. Its nodes replace their sync markers, so hosts that have not rebooted need `accept-restore` when their volumes return.
+
+**Tests.** `TestGroupWithoutItsVolumesWaitsForThem`, `TestDisksFromBeforeRebuildAreKeptAndNeverServe`, `TestControlGroupWithoutItsVolumesDeniesNoPartition` and
+`TestRebuildPermitsOneIncarnationAcrossLeaderChanges`.
