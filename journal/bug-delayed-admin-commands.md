@@ -20,8 +20,8 @@ Found by a model-run test of the operator's tools, with a proxy that delayed one
 
 **Fix** (control/sequence.go). The client fetches a sequence number before its first attempt. The control group stores the highest number
 for each object in the same write as the effect, and refuses a lower one. A final refusal is stored too, so no other attempt of that request
-applies afterwards. Membership commands carry the number into the group's catalog, which applies the same rule. A number is the leader's
-term and a counter, so it needs no write and no clock. The table has 1,024 objects, and one minimum for all evicted ones.
+applies afterwards. Membership commands carry the number into the group's catalog, which applies the same rule. A number was at first the leader's
+term and a counter, which [overflowed](sequence-numbers.md). The table has 1,024 objects, and one minimum for all evicted ones.
 
 `expected_creation_id` and an expected revision were the first idea. They need another field and another read for each request, and a
 `move pause` that changes nothing would not stop an earlier `move resume`.

@@ -162,3 +162,13 @@ Four expected failures were deleted, because each builds two histories that no n
 
 A node now detects a file copy, which would have hidden the other evidence that the old-disk scenarios test. So `backUpGroup`, `backUpDisk` and the simulated power cut
 call `faultinject.ConvertToDiskImage`, and their nodes see what they saw before. No check changed. `fault-test` does not count the new `log/origin` among the log files that it damages.
+
+## A rebuild needs a command
+
+An emptied group [waits for `group rebuild`](group-rebuild.md). These tests now run it after they start the empty nodes, and check the same as before:
+`TestDisksFromBeforeRebuildAreFenced`, `TestDestinationDeletesItsCopyAfterTheSourceIsRebuilt`, `TestCompleteCopyOutlastsRebuildOfItsSource`,
+`TestGroupIsRebuiltAfterEmptyNodesHaveRunBesideItsSurvivor`, `TestGroupIsRebuiltAfterEmptyNodesHaveAdoptedARestore`, `TestRecoveriesUnderMovesMixNoHistories`
+and the test in deploymenttest/lost_quorum_test.go.
+
+`TestRecoveriesUnderMovesMixNoHistories` also no longer restores a backup from before its rebuild, which `accept-restore` now refuses.
+`TestDisksFromBeforeRebuildAreKeptAndNeverServe` checks that refusal.
