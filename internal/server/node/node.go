@@ -59,6 +59,9 @@ type node struct {
 	snapshots            *snapshots.Registry
 	// beginShutdown starts the shutdownTimeout.
 	beginShutdown context.CancelCauseFunc
+	// activeVersion started at loadedVersion, which the data directory records.
+	activeVersion *clusterpb.ActiveVersion
+	loadedVersion uint32
 	// control is nil outside the control group.
 	control *control.Service
 }
@@ -116,6 +119,10 @@ func runOnce(
 	if err := restrictDataDirectory(config.DataDirectory); err != nil {
 		return err
 	}
+	activeVersion, err := loadActiveVersion(config)
+	if err != nil {
+		return err
+	}
 	resourceBudget, err := newResourceBudget(config)
 	if err != nil {
 		return err
@@ -124,10 +131,11 @@ func runOnce(
 
 	address := clusterpb.NewPeerAddress(config.Group, config.ID, config.getAddress())
 	transportConfig := transport.Config{
-		ClusterID: config.ClusterID, Address: address, Credentials: credentials,
+		ClusterID: config.ClusterID, Address: address, Credentials: credentials, ActiveVersion: activeVersion,
 		Dial: sharedport.AddPeerMarker(config.Dial),
 	}
 	n := &node{
+		activeVersion: activeVersion, loadedVersion: activeVersion.Get(),
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig),
 		load:     newLoadTracker(),
 		requests: newRequestMetrics(), budget: pacing.NewBudget(config.getPacingConfig()),
@@ -150,7 +158,7 @@ func runOnce(
 	bulkTransport.Dial = sharedport.AddBulkMarker(config.Dial)
 	n.bulk = bulk.NewService(bulk.Config{
 		ClusterID: config.ClusterID, Address: address, Network: bulkTransport, Staging: n.staging, Budget: n.budget,
-		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors,
+		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors, ActiveVersion: activeVersion,
 	})
 	defer n.bulk.Close()
 	diskProbe := &leadership.DiskProbe{}
@@ -176,7 +184,7 @@ func runOnce(
 	replicaConfig := replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
 		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Bulk: n.bulk, Pool: n.pool,
-		Budget: n.budget, Logger: n.logger,
+		Budget: n.budget, Logger: n.logger, ActiveVersion: activeVersion,
 		Resources:       resourceBudget,
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes,
 		Mover: mover.Config{

@@ -94,6 +94,7 @@ func (n *node) serve(
 	background.Go(func() { n.bulk.Serve(bulkListener) })
 	background.Go(func() { n.budget.Run(ctx) })
 	background.Go(func() { n.load.run(ctx) })
+	background.Go(func() { n.storeActiveVersion(ctx) })
 	background.Go(func() { n.runSnapshotLimits(ctx) })
 	background.Go(func() { n.warnOfChangedAddress(ctx) })
 	background.Go(func() { tuneHeap(ctx, n.resources) })
