@@ -38,7 +38,7 @@ One case has a proof. If a majority has confirmed one of the two digests at the 
 
 **Tests.** `TestReplicaThatMissedTheLastWriteIsFoundByItsDigest`, `TestRestoreThatLosesRecordsIsFoundByTheRescan`,
 `TestRescanFindsWrongRecordsDurably`, `TestDisputeSurvivesARestartWhileThePartitionIsOwned`, `TestPeerCanRequestARescan`,
-`TestKnownIssueCorrectCopyIsUnavailableBesideAWrongOneAndAnOutage`, `TestKnownIssueWrongReplicaAnswersUntilDigestsAreCompared`.
+`TestKnownIssueCorrectCopyIsUnavailableBesideAWrongOneAndAnOutage`. The [record check](record-check.md) came later.
 
 **Cost.** A rescan reads the whole store at the pacing rate, and a restart begins it again. A move's source keeps its copy meanwhile. A dispute whose
 third replica is lost needs an operator.

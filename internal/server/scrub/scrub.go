@@ -34,6 +34,8 @@ const (
 	readBackBytesPerSecond = 40 << 20
 	scrubPollInterval      = 200 * time.Millisecond
 	scrubErrorBackoff      = 5 * time.Second
+	// taskStartTimeout keeps a store whose queue is stalled from delaying the scrub of the others.
+	taskStartTimeout = 10 * time.Second
 )
 
 // Scrubber reads a replica's stored files back from the disk, and repairs the key ranges that are found damaged.
@@ -133,7 +135,7 @@ type scrubJob struct {
 	checkedAt time.Time
 }
 
-// RunScrub reads one table at a time until ctx ends.
+// RunScrub reads one table or key range at a time until ctx ends.
 func (s *Scrubber) RunScrub(ctx context.Context) error {
 	for ctx.Err() == nil {
 		job := s.selectJob()
@@ -198,17 +200,26 @@ func (j *scrubJob) isMoreUrgent(other *scrubJob) bool {
 // getUnreadBytes returns what a pass that begins at or after minIndex has yet to read.
 func getUnreadBytes(store *partition.Store, minIndex uint64) uint64 {
 	if progress := store.GetScrubProgress(); progress.Running.StartIndex >= minIndex {
-		return progress.RemainingBytes
+		return progress.RemainingBytes + store.GetUncheckedRecordBytes()
 	}
-	return store.GetStoredBytes()
+	return store.GetStoredBytes() + store.GetState().Summary.LogicalBytes
 }
 
-// advanceJob reads tables of the job's store for about scrubPollInterval, or until its pass is complete.
+// advanceJob reads the job's store for about scrubPollInterval, or until its pass is complete.
 func (s *Scrubber) advanceJob(ctx context.Context, job *scrubJob) error {
 	pacer := s.newReadPacer(job.local)
 	pacer.isPeriodic = !job.isReadBack
+	options := &partition.RecordCheckOptions{
+		StepBytes:  partition.DefaultRecordCheckStepBytes,
+		IsVolatile: s.config.Copies.GetClusterVersion() < clusterpb.ClusterVersion5,
+		RunMutation: func(mutate func() error) error {
+			taskContext, cancel := context.WithTimeout(ctx, taskStartTimeout)
+			defer cancel()
+			return job.local.RunTask(taskContext, job.store, func(func()) error { return mutate() })
+		},
+	}
 	for startedAt := time.Now(); time.Since(startedAt) < scrubPollInterval; {
-		if err := job.store.ScrubNextTable(ctx, job.minIndex, pacer); err != nil {
+		if err := job.store.AdvanceScrub(ctx, job.minIndex, options, pacer); err != nil {
 			return err
 		}
 		if job.store.GetScrubProgress().Running.StartIndex == 0 {

@@ -88,6 +88,8 @@ func (e *Engine) getMemtableBytes(maxBytes int64) uint64 {
 // splitTablesAtData ends each output table before the first data key. Every flush and ingest writes
 // the state key; in a shared table it would pull data into each of its compactions.
 func splitTablesAtData(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	// EnableValueBlocks has no effect on columnar tables, which would keep a key's older versions in value blocks.
+	policy.DisableValueSeparationBySuffix = true
 	if len(startKey) == 0 || startKey[0] < dataPrefix {
 		endKey = dataLowerBound
 	}

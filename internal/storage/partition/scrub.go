@@ -24,7 +24,7 @@ const (
 	scrubSaveInterval = 5 * time.Second
 )
 
-// ScrubPass is one reading of all the tables of a store.
+// ScrubPass is one reading of all the tables of a store, and then of all its records.
 type ScrubPass struct {
 	// StartIndex is the store's applied index when the pass began. All data through that index was in tables.
 	StartIndex uint64
@@ -47,7 +47,7 @@ type ScrubProgress struct {
 	RemainingBytes uint64
 }
 
-// scrubState is a store's scrub. One goroutine at a time may call ScrubNextTable, which alone uses the fields after
+// scrubState is a store's scrub. One goroutine at a time may call AdvanceScrub, which alone uses the fields after
 // progress.
 type scrubState struct {
 	openedAt time.Time
@@ -57,6 +57,8 @@ type scrubState struct {
 	tables  []pebble.SSTableInfo
 	window  []byte
 	savedAt time.Time
+	// flushedAt is when the record check last made its progress durable.
+	flushedAt time.Time
 	// relistedCursor is the cursor at which a compaction last made the pass list its tables again.
 	relistedCursor []byte
 }
@@ -100,10 +102,11 @@ func (s *Store) discardNewerScrubProgress() error {
 	return s.saveScrubProgress(&ScrubProgress{FormatVersion: scrubFormatVersion})
 }
 
-// ScrubNextTable reads the next table of the running pass from the disk, or completes the pass. It first begins a pass
-// unless one is running that began at or after minIndex, which the store must have applied. A damaged table gives
-// ErrRangeDamaged, and the pass continues with the tables that replace it.
-func (s *Store) ScrubNextTable(ctx context.Context, minIndex uint64, pacer pacing.Pacer) error {
+// AdvanceScrub reads the next table of the running pass from the disk. After the last, it performs the next step of the
+// record check, which completes the pass. It first begins a pass unless one is running that began at or after minIndex,
+// which the store must have applied. A damaged table gives ErrRangeDamaged, and the pass continues with the tables that
+// replace it.
+func (s *Store) AdvanceScrub(ctx context.Context, minIndex uint64, options *RecordCheckOptions, pacer pacing.Pacer) error {
 	progress := *s.GetScrubProgress()
 	if progress.Running.StartIndex < max(minIndex, 1) {
 		if err := s.beginScrubPass(&progress); err != nil {
@@ -116,14 +119,22 @@ func (s *Store) ScrubNextTable(ctx context.Context, minIndex uint64, pacer pacin
 		}
 	}
 	s.scrub.progress.Store(new(progress))
-	if len(s.scrub.tables) == 0 {
-		s.scrub.tables, s.scrub.window = nil, nil
+	var isComplete bool
+	var err error
+	if len(s.scrub.tables) > 0 {
+		err = s.readFirstUnreadTable(ctx, &progress, pacer)
+	} else {
+		s.scrub.window = nil
+		isComplete, err = s.checkNextRecords(ctx, progress.Running, options, pacer)
+	}
+	if err != nil {
+		return err
+	}
+	if isComplete {
+		s.scrub.tables = nil
 		return s.saveScrubProgress(
 			&ScrubProgress{FormatVersion: scrubFormatVersion, Completed: progress.Running, CompletedAt: time.Now()},
 		)
-	}
-	if err := s.readFirstUnreadTable(ctx, &progress, pacer); err != nil {
-		return err
 	}
 	if time.Since(s.scrub.savedAt) >= scrubSaveInterval {
 		return s.saveScrubProgress(&progress)
@@ -141,6 +152,7 @@ func (s *Store) beginScrubPass(progress *ScrubProgress) error {
 	if err != nil {
 		return err
 	}
+	s.scrub.flushedAt = time.Now()
 	progress.Running = ScrubPass{StartIndex: state.AppliedIndex, MoveChangesThrough: state.Move.GetChangesThrough()}
 	progress.Cursor, progress.EndKey, s.scrub.tables, s.scrub.relistedCursor = nil, nil, nil, nil
 	for _, table := range tables {

@@ -16,7 +16,7 @@ func TestScrubEndsWhileCompactionsReplaceItsNextTable(t *testing.T) {
 	hotKey := encodeDataKey([]byte(formatKey(scrubbedRecordCount / 2)))
 	for range maxStepCount {
 		var counter byteCounter
-		requireNoError(t, store.ScrubNextTable(t.Context(), 0, &counter))
+		requireNoError(t, store.AdvanceScrub(t.Context(), 0, testRecordCheck, &counter))
 		if store.GetScrubProgress().Completed.StartIndex != 0 {
 			return
 		}

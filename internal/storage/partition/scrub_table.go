@@ -138,8 +138,8 @@ func (e *Engine) listBlocks(input tableInput) ([]block.Handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A store has no range keys, value blocks or blob references.
-	handles := []block.Handle{layout.RangeDel}
+	// A store has no range keys or blob references. Tables of earlier releases can have value blocks.
+	handles := append([]block.Handle{layout.RangeDel}, layout.ValueBlock...)
 	for _, data := range layout.Data {
 		handles = append(handles, data.Handle)
 	}

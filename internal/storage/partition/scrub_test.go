@@ -22,6 +22,11 @@ const (
 	scrubbedTableBytes = 128 << 10
 )
 
+// testRecordCheck scans one table per step. A test's goroutine is its store's mutator.
+var testRecordCheck = &RecordCheckOptions{
+	StepBytes: scrubbedTableBytes / 2, RunMutation: func(mutate func() error) error { return mutate() },
+}
+
 // byteCounter is a pacer that counts its bytes.
 type byteCounter struct{ byteCount int }
 
@@ -60,11 +65,7 @@ func (s *testStore) findOldestTable(storedKey []byte) pebble.SSTableInfo {
 // runScrubPass continues the running pass, or else a new one, until it completes or fails.
 func (s *testStore) runScrubPass(pacer pacing.Pacer) error {
 	for {
-		if err := s.ScrubNextTable(
-			s.t.Context(),
-			0,
-			pacer,
-		); err != nil ||
+		if err := s.AdvanceScrub(s.t.Context(), 0, testRecordCheck, pacer); err != nil ||
 			s.GetScrubProgress().Running.StartIndex == 0 {
 			return err
 		}
@@ -178,11 +179,13 @@ func TestScrubResumesAfterPowerLoss(t *testing.T) {
 	for store.GetScrubProgress().Running.StartIndex == 0 ||
 		store.GetScrubProgress().RemainingBytes > 2*scrubbedTableBytes {
 		store.scrub.savedAt = time.Time{} // Makes the next save due.
-		requireNoError(t, store.ScrubNextTable(t.Context(), 0, unpaced))
+		requireNoError(t, store.AdvanceScrub(t.Context(), 0, testRecordCheck, unpaced))
 	}
 	restarted := store.cloneAfterPowerLoss()
 	requireNoError(t, restarted.runScrubPass(&resumed))
-	if resumed.byteCount == 0 || resumed.byteCount > complete.byteCount/2 {
+	// Both passes end with a scan of all records.
+	recordBytes := int(store.GetState().Summary.LogicalBytes)
+	if tableBytes := resumed.byteCount - recordBytes; tableBytes <= 0 || tableBytes > (complete.byteCount-recordBytes)/2 {
 		t.Errorf("the resumed pass read %d bytes, and a whole one %d", resumed.byteCount, complete.byteCount)
 	}
 	if completed := restarted.cloneAfterPowerLoss().
@@ -194,9 +197,9 @@ func TestScrubResumesAfterPowerLoss(t *testing.T) {
 
 func TestScrubStartsAgainForLaterMove(t *testing.T) {
 	store := newScrubbedSource(t)
-	requireNoError(t, store.ScrubNextTable(t.Context(), 0, unpaced))
+	requireNoError(t, store.AdvanceScrub(t.Context(), 0, testRecordCheck, unpaced))
 	store.write(newPut("later", nil))
-	requireNoError(t, store.ScrubNextTable(t.Context(), store.getIndex(), unpaced))
+	requireNoError(t, store.AdvanceScrub(t.Context(), store.getIndex(), testRecordCheck, unpaced))
 	requireNoError(t, store.runScrubPass(unpaced))
 	if completed := store.GetScrubProgress().Completed; completed.StartIndex != store.getIndex() {
 		t.Errorf("the completed pass is %+v; expected index %d", completed, store.getIndex())
@@ -207,7 +210,7 @@ func TestScrubReadsTheTablesThatReplaceCompactedOnes(t *testing.T) {
 	source := newScrubbedSource(t)
 	store := newDestination(source).receiveTables(source)
 	store.write(newPut(formatKey(0), nil), newPut(formatKey(scrubbedRecordCount-1), nil))
-	requireNoError(t, store.ScrubNextTable(t.Context(), 0, unpaced))
+	requireNoError(t, store.AdvanceScrub(t.Context(), 0, testRecordCheck, unpaced))
 	store.compactAll()
 	lastKey := encodeDataKey([]byte(formatKey(scrubbedRecordCount - 1)))
 	waitUntil(

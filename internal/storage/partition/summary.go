@@ -30,16 +30,26 @@ func (s *Store) scanFromLastFailure(scanStart func(keyRange *clusterpb.KeyRange)
 		ranges = []*clusterpb.KeyRange{{Start: *start}, {End: *start}}
 	}
 	for _, remaining := range ranges {
-		for hasMore := true; hasMore; hasMore = len(remaining.Start) > 0 && !keyrange.IsEmpty(remaining) {
-			end, err := scanStart(remaining)
-			if err != nil {
-				s.summaryStart.Store(&remaining.Start)
-				return err
-			}
-			remaining = &clusterpb.KeyRange{Start: end, End: remaining.End}
+		if failedKey, err := scanInParts(remaining, scanStart); err != nil {
+			s.summaryStart.Store(&failedKey)
+			return err
 		}
 	}
 	return nil
+}
+
+// scanInParts calls scanStart until it has scanned keyRange. After an error, it returns the start of the failed part.
+func scanInParts(
+	keyRange *clusterpb.KeyRange, scanStart func(keyRange *clusterpb.KeyRange) (end []byte, _ error),
+) (failedKey []byte, _ error) {
+	for hasMore := true; hasMore; hasMore = len(keyRange.Start) > 0 && !keyrange.IsEmpty(keyRange) {
+		end, err := scanStart(keyRange)
+		if err != nil {
+			return keyRange.Start, err
+		}
+		keyRange = &clusterpb.KeyRange{Start: end, End: keyRange.End}
+	}
+	return nil, nil
 }
 
 // computeSummary takes omittedBlocks as empty.
@@ -48,28 +58,8 @@ func (v *View) computeSummary(
 ) (*clusterpb.Summary, error) {
 	summary := &clusterpb.Summary{Version: v.state.Summary.Version}
 	meter := pacingMeter{ctx: ctx, pacer: pacer}
-	var hasher digest.Hasher
 	err := v.store.scanFromLastFailure(func(keyRange *clusterpb.KeyRange) (end []byte, _ error) {
-		bounds, endBytes := newDataBounds(keyRange.Start, keyRange.End), summary.LogicalBytes+scanBytes
-		tolerance := &damageTolerance{omittedBlocks: omittedBlocks}
-		err := v.scanUncached(bounds, tolerance, &meter, func(dataKey, value []byte) (bool, error) {
-			if summary.LogicalBytes >= endBytes {
-				end = bytes.Clone(decodeDataKey(dataKey))
-				return false, nil
-			}
-			hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(summary)
-			return true, meter.addBytes(len(value))
-		})
-		if err == nil && len(tolerance.failedBlocks) > 0 {
-			err = fmt.Errorf("%w: %s cannot be read", ErrRangeDamaged, tolerance.failedBlocks[0].location.path)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if end == nil && tolerance.limit != nil {
-			end = decodeDataKey(tolerance.limit)
-		}
-		return end, v.releaseReplacedTables()
+		return v.addFirstRecordsToSummary(summary, keyRange, scanBytes, omittedBlocks, &meter)
 	})
 	if err != nil {
 		return nil, err
@@ -78,6 +68,44 @@ func (v *View) computeSummary(
 		return nil, err
 	}
 	return summary, nil
+}
+
+// addRecordsToSummary adds the records of keyRange to summary.
+func (v *View) addRecordsToSummary(summary *clusterpb.Summary, keyRange *clusterpb.KeyRange, meter *pacingMeter) error {
+	if _, err := scanInParts(keyRange, func(remaining *clusterpb.KeyRange) (end []byte, _ error) {
+		return v.addFirstRecordsToSummary(summary, remaining, summaryScanBytes, nil, meter)
+	}); err != nil {
+		return err
+	}
+	return meter.chargeRemainder()
+}
+
+// addFirstRecordsToSummary adds about scanBytes of records from the start of keyRange to summary. It returns the key
+// at which to continue, or nil if it has reached the end of keyRange.
+func (v *View) addFirstRecordsToSummary(
+	summary *clusterpb.Summary, keyRange *clusterpb.KeyRange, scanBytes uint64, omittedBlocks blockSet, meter *pacingMeter,
+) (end []byte, _ error) {
+	var hasher digest.Hasher
+	bounds, endBytes := newDataBounds(keyRange.Start, keyRange.End), summary.LogicalBytes+scanBytes
+	tolerance := &damageTolerance{omittedBlocks: omittedBlocks}
+	err := v.scanUncached(bounds, tolerance, meter, func(dataKey, value []byte) (bool, error) {
+		if summary.LogicalBytes >= endBytes {
+			end = bytes.Clone(decodeDataKey(dataKey))
+			return false, nil
+		}
+		hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(summary)
+		return true, meter.addBytes(len(value))
+	})
+	if err == nil && len(tolerance.failedBlocks) > 0 {
+		err = fmt.Errorf("%w: %s cannot be read", ErrRangeDamaged, tolerance.failedBlocks[0].location.path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if end == nil && tolerance.limit != nil {
+		end = decodeDataKey(tolerance.limit)
+	}
+	return end, v.releaseReplacedTables()
 }
 
 // releaseReplacedTables opens the view's iterator again, if it has a snapshot. An iterator keeps every table that a

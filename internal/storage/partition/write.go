@@ -187,13 +187,18 @@ func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) boo
 func (w *recordWriter) applyMutations(mutations []*bulkmoverpb.Mutation) error {
 	for position, record := range w.takeRecords(len(mutations)) {
 		mutation := mutations[position]
-		record.digest.SubtractFrom(w.state.Summary)
+		previous := record.digest
 		if record.isChanged = true; mutation.GetDelete() {
 			record.digest, record.value = digest.Record{}, nil
 		} else {
 			record.digest, record.value = w.hasher.HashRecord(record.key, mutation.GetValue()), mutation.GetValue()
 		}
+		previous.SubtractFrom(w.state.Summary)
 		record.digest.AddTo(w.state.Summary)
+		if partial := selectPartialSummary(w.state.RecordCheck, record.key); partial != nil {
+			previous.SubtractFrom(partial)
+			record.digest.AddTo(partial)
+		}
 	}
 	if len(mutations) == 0 || w.state.Repair != nil {
 		return nil

@@ -1,0 +1,161 @@
+package partition
+
+import (
+	"context"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/pacing"
+)
+
+// A block's checksum also covers a value that was altered in memory before the block was written. Each pass therefore
+// ends with a record check, which recomputes the digest from the records. It scans one key range per step, each at its
+// own snapshot, and writes keep its partial sums current: see clusterpb.RecordCheck.
+
+const (
+	// DefaultRecordCheckStepBytes is the size of the tables that one step scans, in 8 s of a periodic pass.
+	DefaultRecordCheckStepBytes = 64 << 20
+	// recordCheckFlushInterval bounds the scanning that a restart repeats.
+	recordCheckFlushInterval = time.Minute
+)
+
+// RecordCheckOptions configures the record check of a scrub pass.
+type RecordCheckOptions struct {
+	// RunMutation calls mutate as the store's mutator.
+	RunMutation func(mutate func() error) error
+	StepBytes   uint64
+	// IsVolatile keeps the progress out of the stored state, so that a restart repeats the check.
+	IsVolatile bool
+}
+
+// GetUncheckedRecordBytes returns the logical size of the records that the next record check has yet to scan.
+func (s *Store) GetUncheckedRecordBytes() uint64 {
+	state := s.GetState()
+	return state.Summary.LogicalBytes - min(state.RecordCheck.GetChecked().GetLogicalBytes(), state.Summary.LogicalBytes)
+}
+
+// checkNextRecords performs one step of the record check of pass. If the last step finds another digest, the store
+// durably awaits a rescan: it answers no client, and is replaced if the rescan confirms the difference.
+func (s *Store) checkNextRecords(
+	ctx context.Context, pass ScrubPass, options *RecordCheckOptions, pacer pacing.Pacer,
+) (isComplete bool, _ error) {
+	state := s.GetState()
+	if state.PendingRescanCount > 0 {
+		// The rescan does the same, and the store reports no read-back until it has ended.
+		return true, s.endRecordCheck(false, options)
+	}
+	check := state.RecordCheck
+	if check.GetPassStartIndex() != pass.StartIndex {
+		check = nil
+	}
+	ranges, err := s.SplitRange(&clusterpb.KeyRange{Start: check.GetCheckedEnd()}, options.StepBytes, 1)
+	if err != nil {
+		return false, err
+	}
+	step := ranges[0]
+	var view *View
+	if err := options.RunMutation(func() (err error) {
+		view, err = s.beginRecordCheckStep(pass, step, options.IsVolatile)
+		return err
+	}); err != nil || view == nil {
+		return false, err
+	}
+	scanned := &clusterpb.Summary{}
+	err = view.addRecordsToSummary(scanned, step, &pacingMeter{ctx: ctx, pacer: unchangedViewPacer{pacer, view}})
+	if view.Close(); IsEndedByRangeRepair(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if len(step.End) > 0 {
+		return false, s.completeRecordCheckStep(scanned, options)
+	}
+	if len(step.Start) > 0 {
+		scanned.Add(view.state.RecordCheck.Checked)
+	}
+	isMatch := scanned.HasSameRecords(view.state.Summary)
+	if !isMatch {
+		s.logger.Error("the scrub found records that differ from the store's digest; the copy serves nothing until a rescan",
+			"digest", scanned.FormatDigest(), "expected_digest", view.state.Summary.FormatDigest())
+	}
+	return true, s.endRecordCheck(!isMatch, options)
+}
+
+// beginRecordCheckStep returns the view in which to scan step, and makes later writes to step count. The view is nil if
+// the sum of the records before step has been discarded. Only the mutator may call it.
+func (s *Store) beginRecordCheckStep(pass ScrubPass, step *clusterpb.KeyRange, isVolatile bool) (*View, error) {
+	checked := &clusterpb.Summary{}
+	if len(step.Start) > 0 {
+		current := s.GetState().RecordCheck
+		if current == nil {
+			return nil, nil //nolint:nilnil // The caller starts the check again.
+		}
+		checked.Add(current.Checked)
+	}
+	// The last step is compared with the state of its own view, so it needs no sum of later writes.
+	if len(step.End) > 0 {
+		if err := s.UpdateState(func(state *clusterpb.StoreState) error {
+			state.RecordCheck = &clusterpb.RecordCheck{
+				PassStartIndex: pass.StartIndex, CheckedEnd: step.Start, Checked: checked,
+				StepEnd: step.End, StepChange: &clusterpb.Summary{}, IsVolatile: isVolatile,
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return s.NewExportView()
+}
+
+// completeRecordCheckStep moves the current step's key range, which had the records scanned, to the checked ones.
+func (s *Store) completeRecordCheckStep(scanned *clusterpb.Summary, options *RecordCheckOptions) error {
+	err := options.RunMutation(func() error {
+		return s.UpdateState(func(state *clusterpb.StoreState) error {
+			if check := state.RecordCheck; check != nil {
+				check.Checked.Add(scanned)
+				check.Checked.Add(check.StepChange)
+				check.CheckedEnd, check.StepEnd, check.StepChange = check.StepEnd, nil, &clusterpb.Summary{}
+			}
+			return nil
+		})
+	})
+	if err != nil || time.Since(s.scrub.flushedAt) < recordCheckFlushInterval {
+		return err
+	}
+	s.scrub.flushedAt = time.Now()
+	return s.Flush()
+}
+
+// endRecordCheck also discards the store's cached records, which no scan reads. A pending rescan is durable on return.
+func (s *Store) endRecordCheck(requestsRescan bool, options *RecordCheckOptions) error {
+	err := options.RunMutation(func() error {
+		s.records.suspend()
+		s.records.resume()
+		if !requestsRescan && s.GetState().RecordCheck == nil {
+			return nil
+		}
+		return s.UpdateState(func(state *clusterpb.StoreState) error {
+			if state.RecordCheck = nil; requestsRescan {
+				state.PendingRescanCount++
+			}
+			return nil
+		})
+	})
+	if err != nil || s.GetState().PendingRescanCount == 0 {
+		return err
+	}
+	return s.Flush()
+}
+
+// selectPartialSummary returns the sum of check, which may be nil, that a write to key must update, or nil.
+func selectPartialSummary(check *clusterpb.RecordCheck, key []byte) *clusterpb.Summary {
+	switch {
+	case check == nil:
+		return nil
+	case string(key) < string(check.CheckedEnd):
+		return check.Checked
+	case string(key) < string(check.StepEnd):
+		return check.StepChange
+	}
+	return nil
+}
