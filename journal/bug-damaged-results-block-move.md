@@ -19,10 +19,10 @@ that its partition has moved to. The checksums in its state verify them (`TestRe
 `scenario.TestKeptCopyRestoresItsWriteResultsFromTheOwner`, which was expected to fail before). It costs at most about 8 MiB for each attempt.
 
 **Still open.** A write that needs a result which no copy has, and precedes the eviction in the log, stops its partition
-(`TestKnownIssueWriteThatNeedsDamagedResultsStopsItsStore`). No answer is safe. In one history the write is a repetition, whose first result is in
+(a leader [refuses it](write-input-check.md) unless the damage follows its commit). No answer is safe. In one history the write is a repetition, whose first result is in
 the lost block. In another it is new, and was applied from the cache and acknowledged before every replica restarted. The surviving blocks are the same,
 apart from a checksum. Applying the write applies it twice in the first; calling it stale loses it in the second. So an agreement of all replicas to skip it,
 which I had designed, was dropped.
 
-A kept copy stays damaged if its owner has evicted the results too (`scenario.TestKnownIssueKeptCopyCannotEvictDamagedWriteResults`). Its records
+A kept copy stays damaged if its owner has evicted the results too. Its records
 stay readable. Emptying its table locally would make the replicas of a reverse move differ; that needs a new log command, which is not built.

@@ -42,7 +42,7 @@ candidates may take a quarter of the free disk space (`TestMergedChunksHoldTheNe
 see [its fix](bug-many-damaged-blocks-stall-recovery.md).
 
 **Limits.** One digest covers the whole store, so the proof is all or nothing. It fails if a candidate that it needs has an outdated record, or if
-a block of the store is intact nowhere (`TestKnownIssueLostBlockPreventsTheReconstructionOfAnother`). Nothing is deleted then, and
+a block of the store is intact nowhere (`TestReconstructionIsRefusedBesideALostBlock`). Nothing is deleted then, and
 `node export --superseded` prints the old records. The digest is one equation, and a lost block adds a second unknown to it. Subtracting the
 old store's readable records from its own digest would supply that unknown, but only if it has its state, and no lost key was written since.
 That needs a scan of the superseded store on a peer's request, and is not built. Accepting the candidate without a proof can return an overwritten value.

@@ -172,3 +172,18 @@ and the test in deploymenttest/lost_quorum_test.go.
 
 `TestRecoveriesUnderMovesMixNoHistories` also no longer restores a backup from before its rebuild, which `accept-restore` now refuses.
 `TestDisksFromBeforeRebuildAreKeptAndNeverServe` checks that refusal.
+
+## The record check and the check of a write's inputs
+
+[record-check.md](record-check.md) and [write-input-check.md](write-input-check.md) have the designs.
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `TestKnownIssueWrongReplicaAnswersUntilDigestsAreCompared` | Deleted | No fix could end it, and it is now the assumption about memory. `TestDivergentLeaderIsRepairedUnderWrites` checks the comparison. |
+| `TestKnownIssueWriteThatNeedsDamagedResultsStopsItsStore` | Now `TestWriteThatNeedsDamagedResultsFailsItsCheck` | Such a write is refused before it is proposed. The test requires `ErrRangeDamaged`. |
+| `TestKnownIssueLostBlockPreventsTheReconstructionOfAnother` | Now `TestReconstructionIsRefusedBesideALostBlock` | It needs a block that no replica has, which is outside the promise. The test requires `errNoMatchingCandidates`. |
+| `TestKnownIssueKeptCopyCannotEvictDamagedWriteResults` | Deleted | It also needs a block that no replica has. |
+| `TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing` | Requires the specific error | Another failure would have hidden a fix. |
+| `TestExportContinuesPastAWriteToABlockDamagedInEveryReplica`, `TestOldDiskRejoinsWhileItsPeersWaitForItsBlock`, `TestReplicaThatAwaitsARepairSuppliesTheBlockThatStopsItsPeers` | The damage follows the write, which is a `Put` | The leader refuses a write that follows the damage. The replay of the log now stops the replicas at the same block, and the assertions are unchanged. |
+| `TestBlockDamagedInEveryReplicaIsRestoredFromTheSource`, `TestReplicasWithDifferentDamagedBlocksRestoreEachOther` | Only comments | Their writes no longer stop a leader, which refuses them until it has restored the block. |
+| `TestScrubResumesAfterPowerLoss` | Subtracts the record check's bytes from both passes | Its limit on the tables is unchanged. `TestRecordCheckResumesAfterPowerLoss` has one for the records. |

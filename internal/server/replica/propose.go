@@ -185,6 +185,10 @@ func (r *Replica) propose(
 		if submitted.release, err = r.reserveWrite(ctx, command.GetWrite().Partition, len(data)); err != nil {
 			return move.Result{}, err
 		}
+		if err := r.checkWriteInputs(ctx, command.GetWrite()); err != nil {
+			submitted.release(false)
+			return move.Result{}, err
+		}
 	}
 	select {
 	case r.proposals <- submitted:

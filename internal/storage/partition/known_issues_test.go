@@ -10,15 +10,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
-func TestKnownIssueWriteThatNeedsDamagedResultsStopsItsStore(t *testing.T) {
-	store := newSource(t)
-	client := newResendingClient(store, 1, 2000)
-	client.sendWrites(store, 1000, 0.5)
-	store = store.damageResults()
-	_, err := store.ApplyWrites([]IndexedWrite{{Index: store.getIndex() + 1, Write: client.sent[0]}})
-	knownissue.ExpectFailure(t, err)
-}
-
 func TestKnownIssueOverwritesExceedRequiredDiskBytes(t *testing.T) {
 	source := newScrubbedSource(t)
 	summary := source.GetState().Summary
@@ -37,20 +28,6 @@ func TestKnownIssueOverwritesExceedRequiredDiskBytes(t *testing.T) {
 		violation = fmt.Errorf("the destination stores %d bytes, and the move required %d", storedBytes, requiredBytes)
 	}
 	knownissue.ExpectFailure(t, violation)
-}
-
-// See journal/bug-intact-block-in-unusable-copy.md.
-func TestKnownIssueLostBlockPreventsTheReconstructionOfAnother(t *testing.T) {
-	replicas := newReplicas(t, 2)
-	for _, replica := range replicas {
-		replica.flipValueBit(replica.getRecordPath(damagedKeyIndex+50), replica.model.records[formatKey(damagedKeyIndex+50)])
-	}
-	replicas[1].closeDurably()
-	store := replicas[0].openWithDamagedRecord(t)
-	store.exportReadableRanges()
-	_, err := store.ReconstructDamage(t.Context(),
-		[]CandidateSource{store.newCandidateSource(replicas[1].supersedeStore())}, unpaced)
-	knownissue.ExpectFailure(t, err)
 }
 
 // See journal/bug-long-key-prefix-exceeds-disk-estimate.md.

@@ -212,3 +212,17 @@ func TestAdjacentBlocksAreReconstructedFromDifferentCopies(t *testing.T) {
 	store.applyRangeRepairs(rangeRepairs)
 	store.requireIntact(store.model)
 }
+
+// One digest cannot verify a candidate while other records are unknown. See journal/bug-intact-block-in-unusable-copy.md.
+func TestReconstructionIsRefusedBesideALostBlock(t *testing.T) {
+	replicas := newReplicas(t, 2)
+	for _, replica := range replicas {
+		replica.flipValueBit(replica.getRecordPath(damagedKeyIndex+50), replica.model.records[formatKey(damagedKeyIndex+50)])
+	}
+	replicas[1].closeDurably()
+	store := replicas[0].openWithDamagedRecord(t)
+	store.exportReadableRanges()
+	_, err := store.ReconstructDamage(t.Context(),
+		[]CandidateSource{store.newCandidateSource(replicas[1].supersedeStore())}, unpaced)
+	requireError(t, err, errNoMatchingCandidates)
+}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // damageRecordCount records of valueBytes fill about 30 chunks.
@@ -41,6 +43,35 @@ func (c *testCluster) damagePattern(nodeID uint64, pattern []byte) {
 		}
 		return checkCondition(tableCount > 0, "no table of node %d holds %x", nodeID, pattern)
 	})
+}
+
+// damageRecordAfterWrite kills the nodes, and damages a record in their tables. It leaves a committed write that needs
+// the record in their logs, as if the damage had occurred between the write's commit and its flush.
+func (s *recordSet) damageRecordAfterWrite(index int, nodeIDs ...uint64) {
+	c, key := s.cluster, formatRecordKey(index)
+	c.t.Helper()
+	storeID := c.getStoreReport(c.getNode(nodeIDs[0]).Group, &clusterpb.WatchStoreRequest{Partition: s.partition}).GetPartition().GetStoreId()
+	backupDirectory := c.t.TempDir()
+	getPaths := func(nodeID uint64) (storePath, backupPath string) {
+		return c.listFiles(nodeID, fmt.Sprintf("stores/%d", storeID))[0], filepath.Join(backupDirectory, fmt.Sprint(nodeID))
+	}
+	c.applyToNodes(c.KillNode, nodeIDs...)
+	for _, nodeID := range nodeIDs {
+		storePath, backupPath := getPaths(nodeID)
+		c.requireNoError(os.CopyFS(backupPath, os.DirFS(storePath)))
+	}
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	s.putRecord(key, s.values[key])
+	version := c.getPartition(s.partition).Version
+	for _, nodeID := range nodeIDs {
+		c.waitForVersion(nodeID, s.partition, version)
+	}
+	c.applyToNodes(c.KillNode, nodeIDs...)
+	for _, nodeID := range nodeIDs {
+		storePath, backupPath := getPaths(nodeID)
+		c.requireNoError(errors.Join(os.RemoveAll(storePath), os.CopyFS(storePath, os.DirFS(backupPath))))
+		s.damageRecord(nodeID, index)
+	}
 }
 
 func (c *testCluster) newDamageRecordSet() *recordSet {
@@ -138,7 +169,7 @@ func TestBlockDamagedInEveryReplicaIsRestoredFromTheSource(t *testing.T) {
 	records.deleteRecords(damagedIndex-59, damagedIndex-20, 4)
 	records.putRecord(formatRecordKey(damagedIndex-21)+"/inserted", "value")
 	c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
-	// This write needs the damaged record.
+	// This write needs the damaged record, and is refused until that is restored.
 	records.putRandomRecords(damagedIndex, damagedIndex+1, 1)
 	for _, nodeID := range listInitialMembers(destinationGroup) {
 		c.waitForRestore(nodeID)
@@ -180,7 +211,7 @@ func TestReplicasWithDifferentDamagedBlocksRestoreEachOther(t *testing.T) {
 				records.damageRecord(nodeID, firstIndex+position*stride)
 			}
 			c.emptyDestinationCaches()
-			// Each of these writes stops one replica, at another log index.
+			// Each of these writes stops one follower, at another log index, or is refused by the leader.
 			for position := range listInitialMembers(destinationGroup) {
 				index := firstIndex + position*stride
 				records.putRandomRecords(index, index+1, 1)

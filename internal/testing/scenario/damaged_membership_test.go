@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,19 +23,13 @@ func TestOldDiskRejoinsWhileItsPeersWaitForItsBlock(t *testing.T) {
 	c.checkReplicas("later", destinationGroup)
 	c.waitUntilPeersRecordLog(oldNodeID)
 
-	c.applyToNodes(c.KillNode, members...)
+	c.applyToNodes(c.KillNode, oldNodeID)
 	restoreDisk()
-	for _, nodeID := range damagedNodeIDs {
-		records.damageRecord(nodeID, damagedIndex)
-	}
+	records.damageRecordAfterWrite(damagedIndex, damagedNodeIDs...)
 	c.applyToNodes(c.StartNode, damagedNodeIDs...)
-	// A write reads the value that it replaces, so no voter can apply this one.
 	c.waitUntil(func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), statusTimeout)
-		defer cancel()
-		err := c.client.Put(ctx, records.partition, []byte(key), []byte(records.values[key]))
 		isLagging := func(nodeID uint64) bool { return len(c.getReplicaStatus(nodeID).LaggingStoreIds) > 0 }
-		return checkCondition(slices.ContainsFunc(damagedNodeIDs, isLagging), "no voter lags after a write with result %v", err)
+		return checkCondition(slices.ContainsFunc(damagedNodeIDs, isLagging), "the write has stopped no voter")
 	})
 	c.applyToNodes(c.StartNode, oldNodeID)
 

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
@@ -24,7 +25,11 @@ func TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing(t *testing.T) {
 	}
 	const freeBytes = 512 << 10
 	c.limitFreeSpace(freeBytes, listInitialMembers(controlGroup)...)
-	knownissue.ExpectFailure(t, c.tryCommand("partition drop large --yes --retry-timeout 2s"))
+	err := c.tryCommand("partition drop large --yes --retry-timeout 2s")
+	if err != nil && !strings.Contains(err.Error(), "bytes of free disk space") {
+		t.Fatalf("the drop failed with %v; expected a refusal that names the free disk space", err)
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 func TestControlGroupThatRefusesWritesStillAnswers(t *testing.T) {

@@ -1,10 +1,8 @@
 package scenario
 
 import (
-	"context"
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/salvage"
@@ -15,19 +13,7 @@ func TestExportContinuesPastAWriteToABlockDamagedInEveryReplica(t *testing.T) {
 	c := startCluster(t)
 	records, members := c.newDamageRecordSet(), listInitialMembers(destinationGroup)
 	records.moveAndReleaseSource()
-	for _, nodeID := range members {
-		records.damageRecord(nodeID, damagedIndex)
-	}
-	c.emptyDestinationCaches()
-	// The write enters the log, and no replica can apply it.
-	value := records.newRandomValue(32)
-	c.waitUntil(func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		err := c.client.Put(ctx, records.partition, []byte(formatRecordKey(damagedIndex)), value)
-		return checkCondition(c.hasFileContent(members[0], "log/*", value), "the log lacks the Put, which returned %v", err)
-	})
-	c.applyToNodes(c.KillNode, members...)
+	records.damageRecordAfterWrite(damagedIndex, members...)
 
 	directory, err := salvage.Open(c.getNode(members[0]).DataDirectory, t.TempDir())
 	c.requireNoError(err)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -44,8 +43,7 @@ func (c *testCluster) waitForDurablePattern(pattern []byte) {
 	}
 }
 
-// damageAfterTruncation kills peers once they have truncated their logs, and damages pattern in their tables.
-func (c *testCluster) damageAfterTruncation(peers []uint64, pattern []byte) {
+func (c *testCluster) waitForTruncation(peers []uint64) {
 	c.t.Helper()
 	for _, nodeID := range peers {
 		c.waitUntil(func() error {
@@ -53,6 +51,12 @@ func (c *testCluster) damageAfterTruncation(peers []uint64, pattern []byte) {
 			return checkCondition(logBytes < 4*logRetentionBytes, "the log of node %d is %d bytes", nodeID, logBytes)
 		})
 	}
+}
+
+// damageAfterTruncation kills peers once they have truncated their logs, and damages pattern in their tables.
+func (c *testCluster) damageAfterTruncation(peers []uint64, pattern []byte) {
+	c.t.Helper()
+	c.waitForTruncation(peers)
 	c.applyToNodes(c.KillNode, peers...)
 	for _, nodeID := range peers {
 		c.damagePattern(nodeID, pattern)
@@ -112,26 +116,15 @@ func TestReplicaThatAwaitsARepairSuppliesTheBlockThatStopsItsPeers(t *testing.T)
 	for range 20 {
 		other.putRecord("key", string(other.newRandomValue(logRetentionBytes/4)))
 	}
-	c.damageAfterTruncation(peers, pattern)
+	c.waitForTruncation(peers)
+	records.damageRecordAfterWrite(damagedIndex, peers...)
 	c.applyToNodes(c.StartNode, peers...)
-
-	// This write changes nothing. It reads the damaged record, so neither peer can apply it.
-	var write sync.WaitGroup
-	defer write.Wait()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	write.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-			_, _ = c.client.PutIfAbsent(ctx, records.partition, []byte(key), nil)
-		}
-	})
 	for _, nodeID := range peers {
 		c.waitUntil(func() error {
 			return checkCondition(strings.Contains(c.readNodeLog(nodeID), "applying to the store failed"),
 				"the write has not stopped node %d", nodeID)
 		})
 	}
-	cancel()
 	c.applyToNodes(c.StartNode, lagging)
 	c.waitForRecord(records, key)
 	c.waitUntilCurrent(sourceGroup)

@@ -11,12 +11,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
-// damageKeptResults damages a write result in every replica of a kept copy. The partition's owner still has that
-// result, unless isEvicted. checkCopy fails while the kept copy is damaged.
-func damageKeptResults(t *testing.T, isEvicted bool) (_ *testCluster, checkCopy func() error) {
+func TestKeptCopyRestoresItsWriteResultsFromTheOwner(t *testing.T) {
 	c := startCluster(t, "--scrub-interval", "1s")
 	records := c.newDamageRecordSet()
 	service := bulkmoverpb.NewKVClient(c.client)
@@ -37,16 +34,6 @@ func damageKeptResults(t *testing.T, isEvicted bool) (_ *testCluster, checkCopy 
 	c.waitForSourceRelease(storeID)
 	c.waitForCompletion(c.startMove(records.partition, sourceGroup,
 		&bulkmoverpb.MoveOptions{KeepSourceMs: uint64(time.Hour.Milliseconds())}))
-	if isEvicted {
-		c.waitUntil(func() error {
-			_, err := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(sourceGroup))).Propose(c.newContext(),
-				&clusterpb.Command{Kind: &clusterpb.Command_VerifyPartition{
-					VerifyPartition: &clusterpb.VerifyPartition{Partition: records.partition, EvictsResults: true},
-				}})
-			return err
-		})
-		c.checkReplicas(records.partition, sourceGroup)
-	}
 
 	// The restart empties the caches, from which a replica could still export the results.
 	members := listInitialMembers(destinationGroup)
@@ -60,26 +47,10 @@ func damageKeptResults(t *testing.T, isEvicted bool) (_ *testCluster, checkCopy 
 			return checkCondition(strings.Contains(c.readNodeLog(nodeID), "a table is damaged"), "node %d has found no damage", nodeID)
 		})
 	}
-	return c, func() error {
+	c.waitUntil(func() error {
 		report, err := clustergrpc.NewPeerClient(c.getConnection(members[0])).WatchStore(c.newContext(),
 			&clusterpb.WatchStoreRequest{StoreId: storeID}, grpc.WaitForReady(true))
 		c.requireNoError(err)
 		return checkCondition(report.State != nil && !report.HasDamagedTable, "the kept copy has the report %v", report)
-	}
-}
-
-func TestKeptCopyRestoresItsWriteResultsFromTheOwner(t *testing.T) {
-	c, checkCopy := damageKeptResults(t, false)
-	c.waitUntil(checkCopy)
-}
-
-// See journal/bug-damaged-results-block-move.md.
-func TestKnownIssueKeptCopyCannotEvictDamagedWriteResults(t *testing.T) {
-	// An owner's leader evicts the results in its restore after 6.3 s, and the restores after 12.7 s then succeed.
-	const evictionTimeout = 15 * time.Second
-	_, checkCopy := damageKeptResults(t, true)
-	for deadline := time.Now().Add(evictionTimeout); checkCopy() != nil && time.Now().Before(deadline); {
-		time.Sleep(pollInterval)
-	}
-	knownissue.ExpectFailure(t, checkCopy())
+	})
 }
