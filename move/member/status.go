@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
@@ -49,7 +50,7 @@ func (s peerServer) ExchangeStatus(
 func (m *Member) getOwnStatus() *clusterpb.ReplicaStatus {
 	status := &clusterpb.ReplicaStatus{
 		NodeId: m.config.Address.GetNodeID(), LeaderNodeId: m.config.Group.GetLeadership().NodeID,
-		Pacing: m.Budget.GetReport(),
+		Pacing: m.Budget.GetReport(), Node: &messagepb.NodeStatus{MaxClusterVersion: clusterpb.MaxClusterVersion},
 	}
 	m.InspectCatalog(func(_ *catalog.Catalog, appliedIndex uint64) { status.AppliedIndex = appliedIndex })
 	stores := m.GetStatus(status.AppliedIndex)

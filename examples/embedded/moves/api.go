@@ -62,6 +62,9 @@ func (h *host) newHandler() http.Handler {
 	handler.Handle("POST /commands", kv.HandlerFunc(h.runCommand))
 	handler.Handle("GET /moves/{id}", kv.HandlerFunc(h.getProgress))
 	handler.Handle("POST /partitions/{partition}/accept-records", kv.HandlerFunc(h.acceptRecords))
+	handler.Handle("POST /finalize-upgrade", kv.HandlerFunc(func(request *http.Request) ([]byte, error) {
+		return nil, convertRefusal(h.member.FinalizeUpgrade(request.Context()))
+	}))
 	return handler
 }
 

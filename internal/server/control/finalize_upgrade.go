@@ -12,8 +12,8 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
-// The decision of a finalization is one SetClusterVersion command in the control group's log. Every session then raises
-// each group that reports a lower version, so no record tracks the progress. See journal/cluster-version.md.
+// The decision of a finalization is one SetClusterVersion command in the control group's log. Every poll then raises
+// a group that reports a lower version, so no record tracks the progress. See journal/cluster-version.md.
 
 // FinalizeUpgrade returns once every group that has a leader has the version. Any other gets it when it returns.
 func (s *Service) FinalizeUpgrade(
@@ -41,7 +41,6 @@ func (s *Service) FinalizeUpgrade(
 		if err := current.decideVersion(ctx, version, status.Groups); err != nil {
 			return nil, err
 		}
-		current.propagateVersion()
 		_ = notify.Sleep(ctx, retryInterval)
 	}
 }
@@ -78,34 +77,15 @@ func (s *session) decideVersion(ctx context.Context, version uint32, checkedGrou
 	return s.proposeVersion(ctx, control, version)
 }
 
-func (s *session) runVersionPropagation() {
-	for notify.Sleep(s.ctx, groupPollInterval) == nil {
-		s.propagateVersion()
+// alignVersions raises the lower of the control group's version and that in status, which it updates. The control group
+// is behind after its own forced recovery or rebuild. The next poll repeats a command that fails.
+func (s *session) alignVersions(target *group, status *bulkmoverpb.GroupStatus) {
+	switch version, reportedVersion := s.getClusterVersion(), status.GetActiveVersion(); {
+	case reportedVersion < version && s.proposeVersion(s.ctx, target, version) == nil:
+		status.ClusterVersion = version
+	case reportedVersion > version:
+		_ = s.proposeVersion(s.ctx, s.listSortedGroups()[0], reportedVersion) // The status names the members that refuse it.
 	}
-}
-
-// propagateVersion raises each group to the highest version that a group has. The control group is behind after a forced
-// recovery or a rebuild. The next call repeats a command that fails.
-func (s *session) propagateVersion() {
-	groups, version := s.listSortedGroups(), s.getClusterVersion()
-	for _, target := range groups {
-		version = max(version, target.getLatestPoll().status.GetActiveVersion())
-	}
-	if version > s.getClusterVersion() && s.proposeVersion(s.ctx, groups[0], version) != nil {
-		return
-	}
-	isBehind := func(target *group) bool {
-		poll := target.getLatestPoll()
-		return poll.hasLeader && poll.status.GetActiveVersion() < version
-	}
-	if !slices.ContainsFunc(groups[1:], isBehind) {
-		return
-	}
-	s.callDataGroups(func(ctx context.Context, target *group) {
-		if isBehind(target) {
-			_ = s.proposeVersion(ctx, target, version) // The status names the members that cause a refusal.
-		}
-	})
 }
 
 // proposeVersion records no log index, because the group can be in a forced recovery.
@@ -116,7 +96,6 @@ func (s *session) proposeVersion(ctx context.Context, target *group, version uin
 	switch {
 	case err == nil:
 		s.Logger.Info("raised the cluster version", "raised_group", target.id, "cluster_version", version)
-		notify.Wake(target.wakeup)
 		return nil
 	case getReason(err) == bulkmoverpb.Refusal_REASON_INVALID:
 		return err

@@ -183,6 +183,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 		target.caller.SetAddresses(listCallAddresses(record))
 		return nil, err
 	}
+	s.alignVersions(target, status)
 	nodes, learnerIDs := listMembers(status), listLearnerIDs(status)
 	if !hasSameNodes(nodes, record.Nodes) || !slices.Equal(learnerIDs, record.LearnerIds) {
 		if err := s.saveMembership(target, nodes, learnerIDs...); err != nil {

@@ -141,7 +141,6 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 	current.workers.Go(current.runOwnerChecks)
 	current.workers.Go(current.runRelayedPolls)
 	current.workers.Go(current.runRegistryUpdates)
-	current.workers.Go(current.runVersionPropagation)
 	<-current.ctx.Done()
 }
 

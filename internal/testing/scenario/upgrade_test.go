@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -128,6 +129,8 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 	// These two need no command.
 	c.waitForCompletion(moveIDs["copying"])
 	c.waitForCompletion(moveIDs["queued"])
+	c.waitForClusterVersion(clusterpb.ClusterVersion4, allGroups...)
+	c.runCommand("cluster finalize-upgrade")
 	c.runCommand("move reverse %d", moveIDs["kept"])
 
 	owners := map[string]uint64{"kept": 1, "ready": 1, "copying": 2, "paused": 2, "queued": 2, "repaired": 2}
