@@ -23,8 +23,9 @@ func newFaultTestCommand() *cobra.Command {
 		Short: "Move partitions under load and random faults in a temporary cluster, and check every answer",
 		Long: `Start 12 nodes on free loopback ports, and move partitions between three groups while clients read and
 write them. Meanwhile nodes are killed, paused, cut off and replaced, and their disks are slowed, filled,
-wiped, rolled back and corrupted. The run ends once the moves have completed and every kind of fault has
-fired, or at the first violation.
+wiped, rolled back and corrupted. Nodes and whole groups also start as after a reboot, on earlier copies
+of their directories, and without their volumes. The run ends once the moves have completed and every kind
+of fault has fired, or at the first violation.
 
 After a failure the directory keeps events.log, history.json, and each node's log, goroutines and data.`,
 		Example: `  bulkmover fault-test --moves 200 --seed 7

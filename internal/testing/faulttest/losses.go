@@ -54,19 +54,24 @@ func (f *fault) wipeDisk() (bool, error) {
 	return true, f.changeDisk(false, func() error { return os.RemoveAll(f.node.DataDirectory) })
 }
 
-// restoreOldDisk restores a copy that it takes a moment before, or the one from an earlier fault.
 func (f *fault) restoreOldDisk() (bool, error) {
+	return true, f.restoreEarlierCopy(func() error { return nil })
+}
+
+// restoreEarlierCopy restores a copy that it takes a moment before, or the one from an earlier fault. It calls
+// changeHost while the node is down.
+func (f *fault) restoreEarlierCopy(changeHost func() error) error {
 	directory, oldDirectory := f.node.DataDirectory, f.node.DataDirectory+".old"
 	if _, err := os.Stat(oldDirectory); err != nil || f.random.IntN(2) == 0 {
 		err = f.cluster.PauseNode(f.node.ID)
 		f.sleep(stopDelay)
 		if err = errors.Join(err, replaceDirectory(oldDirectory, directory),
 			f.cluster.ResumeNode(f.node.ID)); err != nil {
-			return false, err
+			return err
 		}
 		f.waitForOutage()
 	}
-	return true, f.changeDisk(true, func() error { return replaceDirectory(directory, oldDirectory) })
+	return f.changeDisk(true, func() error { return errors.Join(replaceDirectory(directory, oldDirectory), changeHost()) })
 }
 
 // damageLog damages the log of a running node or one that is down. Only a start reads all of a log.
@@ -91,7 +96,7 @@ func (f *fault) damageData(subdirectory string, damage damageFunction) (hasFired
 		return err
 	}
 	// Nothing rescans the control group's store, so damage there would accumulate on every replica.
-	if f.node.Group == 0 {
+	if f.node.Group == controlGroup {
 		return false, nil
 	}
 	if f.random.IntN(2) == 0 {

@@ -28,6 +28,8 @@ type nodeSet struct {
 	claimed, degradedGroups map[uint64]bool
 	// protectedGroups take no new fault, because an old log is detected by its peers.
 	protectedGroups map[uint64]bool
+	// reservedGroups take no new fault, because a fault of whole groups waits for them or is in progress.
+	reservedGroups map[uint64]bool
 	// allowedExits maps a node that may exit to the end of its log then.
 	allowedExits map[uint64]*regexp.Regexp
 }
@@ -35,7 +37,7 @@ type nodeSet struct {
 func newNodeSet() *nodeSet {
 	return &nodeSet{
 		members: map[uint64]localcluster.Node{}, leaders: map[uint64]uint64{}, claimed: map[uint64]bool{},
-		degradedGroups: map[uint64]bool{}, protectedGroups: map[uint64]bool{},
+		degradedGroups: map[uint64]bool{}, protectedGroups: map[uint64]bool{}, reservedGroups: map[uint64]bool{},
 		allowedExits: map[uint64]*regexp.Regexp{},
 	}
 }
@@ -81,7 +83,7 @@ func (s *nodeSet) claim(random *rand.Rand, group uint64, losesData bool) (node l
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	free := s.listMembersLocked(func(node localcluster.Node) bool { return node.Group == group && !s.claimed[node.ID] })
-	if len(free) == 0 || s.protectedGroups[group] || losesData && s.degradedGroups[group] {
+	if len(free) == 0 || s.protectedGroups[group] || s.reservedGroups[group] || losesData && s.degradedGroups[group] {
 		return node, nil
 	}
 	node = drawElement(random, free)
@@ -100,6 +102,41 @@ func (s *nodeSet) claim(random *rand.Rand, group uint64, losesData bool) (node l
 			}
 		})
 	}
+}
+
+// claimGroups returns the members of groups once their other faults have healed. They get none until release, which
+// is nil if another call has one of the groups.
+func (r *run) claimGroups(groups []uint64) (members []localcluster.Node, release func()) {
+	s := r.nodes
+	setReserved := func(isReserved bool) {
+		for _, group := range groups {
+			s.reservedGroups[group] = isReserved
+		}
+	}
+	s.update(func() {
+		if !slices.ContainsFunc(groups, func(group uint64) bool { return s.reservedGroups[group] }) {
+			setReserved(true)
+			release = func() { s.update(func() { setReserved(false) }) }
+		}
+	})
+	if release == nil {
+		return nil, nil
+	}
+	// Each of those faults has its own timeouts. A node replacement ends after its node has left members.
+	for ; r.ctx.Err() == nil; r.sleep(pollInterval) {
+		isIdle := false
+		s.update(func() {
+			members = s.listMembersLocked(func(node localcluster.Node) bool { return slices.Contains(groups, node.Group) })
+			isIdle = !slices.ContainsFunc(members, func(node localcluster.Node) bool {
+				return s.claimed[node.ID] || s.degradedGroups[node.Group]
+			})
+		})
+		if isIdle {
+			return members, release
+		}
+	}
+	release()
+	return nil, nil
 }
 
 // protectPeers returns once node's peers have no fault. They get none until node is released.

@@ -151,10 +151,15 @@ func (f *fault) getMembers(ctx context.Context) (map[uint64]*bulkmoverpb.NodeSta
 		return nil, err
 	}
 	members := map[uint64]*bulkmoverpb.NodeStatus{}
-	for _, member := range status.Groups[f.node.Group].Nodes {
-		members[member.Id] = member
+	for _, group := range status.Groups {
+		if group.Id == f.node.Group {
+			for _, member := range group.Nodes {
+				members[member.Id] = member
+			}
+			return members, nil
+		}
 	}
-	return members, nil
+	return nil, fmt.Errorf("the status has no group %d", f.node.Group)
 }
 
 // fillDisk takes all free space at once, as another program can, sometimes while the node is down. A

@@ -12,40 +12,71 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
+// faultScope is what a fault claims.
+type faultScope int
+
+const (
+	// scopeNode is one node, which keeps its data.
+	scopeNode faultScope = iota
+	// scopeNodeData is one node, which lacks data, or the proof that it has all, until it has caught up.
+	scopeNodeData
+	// The other scopes are whole groups, which have no other fault meanwhile.
+	scopeGroup
+	scopeControlGroup
+	scopeDataGroup
+	scopeDataAndControlGroups
+	scopeCluster
+)
+
 // faultKind is one kind of fault.
 type faultKind struct {
 	name string
 	// weight is the relative frequency.
 	weight int
-	// losesData is true if the node lacks data until it has caught up.
-	losesData bool
+	scope  faultScope
 	// inject returns once the fault is healed. hasFired requires evidence that it took effect.
 	inject func(*fault) (hasFired bool, err error)
 }
 
 var faultKinds = []faultKind{
-	{"kill", 6, false, (*fault).killNode},
-	{"kill of a whole group", 3, false, (*fault).killGroup},
-	{"terminate", 2, false, (*fault).terminateNode},
-	{"pause", 4, false, (*fault).pauseNode},
-	{"one-way network partition", 3, false, func(f *fault) (bool, error) { return f.blockNetwork(true) }},
-	{"two-way network partition", 3, false, func(f *fault) (bool, error) { return f.blockNetwork(false) }},
-	{"slow disk", 2, false, (*fault).slowDisk},
-	{"stalled disk", 1, false, (*fault).stallDisk},
-	{"low disk space", 1, false, (*fault).lowerDiskSpace},
-	{"full disk", 2, false, (*fault).fillDisk},
-	{"failed log sync", 1, false, (*fault).failLogSync},
-	{"failed staging sync", 1, false, func(f *fault) (bool, error) { return f.failSync("staging") }},
-	{"leader transfer", 3, false, (*fault).transferLeader},
-	{"wiped disk", 2, true, (*fault).wipeDisk},
-	{"old disk", 3, true, (*fault).restoreOldDisk},
-	{"node replacement", 1, true, (*fault).replaceNode},
-	{"corrupt staged files", 1, true, func(f *fault) (bool, error) { return f.damageData("staging", corruptFile) }},
-	{"deleted staged files", 1, true, func(f *fault) (bool, error) { return f.damageData("staging", deleteFile) }},
-	{"corrupt store files", 2, true, func(f *fault) (bool, error) { return f.damageData("stores", corruptFile) }},
-	{"deleted store files", 1, true, func(f *fault) (bool, error) { return f.damageData("stores", deleteFile) }},
-	{"corrupt log files", 1, true, func(f *fault) (bool, error) { return f.damageLog(corruptFile) }},
-	{"deleted log files", 1, true, func(f *fault) (bool, error) { return f.damageLog(deleteFile) }},
+	{"kill", 6, scopeNode, (*fault).killNode},
+	{"kill of a whole group", 3, scopeNode, (*fault).killGroup},
+	{"terminate", 2, scopeNode, (*fault).terminateNode},
+	{"pause", 4, scopeNode, (*fault).pauseNode},
+	{"one-way network partition", 3, scopeNode, func(f *fault) (bool, error) { return f.blockNetwork(true) }},
+	{"two-way network partition", 3, scopeNode, func(f *fault) (bool, error) { return f.blockNetwork(false) }},
+	{"slow disk", 2, scopeNode, (*fault).slowDisk},
+	{"stalled disk", 1, scopeNode, (*fault).stallDisk},
+	{"low disk space", 1, scopeNode, (*fault).lowerDiskSpace},
+	{"full disk", 2, scopeNode, (*fault).fillDisk},
+	{"failed log sync", 1, scopeNode, (*fault).failLogSync},
+	{"failed staging sync", 1, scopeNode, func(f *fault) (bool, error) { return f.failSync("staging") }},
+	{"leader transfer", 3, scopeNode, (*fault).transferLeader},
+	{"wiped disk", 2, scopeNodeData, (*fault).wipeDisk},
+	{"old disk", 3, scopeNodeData, (*fault).restoreOldDisk},
+	{"node replacement", 1, scopeNodeData, (*fault).replaceNode},
+	{"corrupt staged files", 1, scopeNodeData, func(f *fault) (bool, error) { return f.damageData("staging", corruptFile) }},
+	{"deleted staged files", 1, scopeNodeData, func(f *fault) (bool, error) { return f.damageData("staging", deleteFile) }},
+	{"corrupt store files", 2, scopeNodeData, func(f *fault) (bool, error) { return f.damageData("stores", corruptFile) }},
+	{"deleted store files", 1, scopeNodeData, func(f *fault) (bool, error) { return f.damageData("stores", deleteFile) }},
+	{"corrupt log files", 1, scopeNodeData, func(f *fault) (bool, error) { return f.damageLog(corruptFile) }},
+	{"deleted log files", 1, scopeNodeData, func(f *fault) (bool, error) { return f.damageLog(deleteFile) }},
+	{"reboot", 3, scopeNodeData, (*fault).rebootNode},
+	{"reboot of a whole group", 2, scopeGroup, (*fault).rebootMembers},
+	{"reboot of every node", 1, scopeCluster, (*fault).rebootMembers},
+	{"old disk across a reboot", 2, scopeNodeData, (*fault).restoreOldDiskAcrossReboot},
+	{"old disks of a whole group", 1, scopeDataGroup, func(f *fault) (bool, error) { return f.restoreGroupCopies(false) }},
+	{
+		"old disks of a whole group across a reboot", 1, scopeDataGroup,
+		func(f *fault) (bool, error) { return f.restoreGroupCopies(true) },
+	},
+	{
+		"old disks of a group and the control group across a reboot", 1, scopeDataAndControlGroups,
+		func(f *fault) (bool, error) { return f.restoreGroupCopies(true) },
+	},
+	{"missing volume", 2, scopeNodeData, (*fault).unmountNodeVolume},
+	{"missing volumes of a whole group", 1, scopeDataGroup, (*fault).unmountGroupVolumes},
+	{"missing volumes of the control group", 1, scopeControlGroup, (*fault).unmountGroupVolumes},
 }
 
 // A fault begins at a random time, or in a phase of a move on one of that move's groups.
@@ -57,6 +88,8 @@ const (
 )
 
 const (
+	controlGroup uint64 = 0
+
 	maxFaultInterval = 500 * time.Millisecond
 	triggerTimeout   = 3 * time.Second
 	// maxCopyDelay spreads faults over the first windows of chunks.
@@ -82,6 +115,33 @@ type fault struct {
 	*run
 	random *rand.Rand
 	node   localcluster.Node
+	// members are the nodes of the claimed groups, if the scope has whole groups. node is then one in the first.
+	members []localcluster.Node
+}
+
+// claimScope returns a fault on group. release is nil if another fault excludes it, or the scope excludes group.
+func (r *run) claimScope(random *rand.Rand, scope faultScope, group uint64) (f *fault, release func()) {
+	f = &fault{run: r, random: random}
+	groups := []uint64{group}
+	switch {
+	case scope == scopeNode || scope == scopeNodeData:
+		f.node, release = r.nodes.claim(random, group, scope == scopeNodeData)
+		return f, release
+	case scope == scopeCluster:
+		for other := range uint64(1 + dataGroupCount) {
+			groups = append(groups, other)
+		}
+	case scope == scopeControlGroup:
+		groups = []uint64{controlGroup}
+	case scope != scopeGroup && group == controlGroup:
+		return f, nil
+	case scope == scopeDataAndControlGroups:
+		groups = append(groups, controlGroup)
+	}
+	if f.members, release = r.claimGroups(groups); release != nil {
+		f.node = r.nodes.listMembers(func(node localcluster.Node) bool { return node.Group == groups[0] })[0]
+	}
+	return f, release
 }
 
 // runFaults injects one fault after another until ctx ends, and heals each.
@@ -92,12 +152,13 @@ func (r *run) runFaults(ctx context.Context, random *rand.Rand) {
 		if r.suspendCount.Load() > 0 || ctx.Err() != nil {
 			continue
 		}
-		node, release := r.nodes.claim(random, group, kind.losesData)
+		f, release := r.claimScope(random, kind.scope, group)
 		if release == nil {
 			continue
 		}
-		r.events.Printf("%s: node %d of group %d; trigger: %s", kind.name, node.ID, group, trigger)
-		hasFired, err := kind.inject(&fault{run: r, random: random, node: node})
+		node := f.node
+		r.events.Printf("%s: node %d of group %d; trigger: %s", kind.name, node.ID, node.Group, trigger)
+		hasFired, err := kind.inject(f)
 		if err != nil {
 			r.fail(fmt.Errorf("%s on node %d: %w", kind.name, node.ID, err))
 		}
@@ -129,7 +190,7 @@ func (r *run) waitForTrigger(random *rand.Rand) (trigger string, group uint64) {
 	trigger = drawElement(random,
 		[]string{triggerRandom, triggerControl, triggerCopy, triggerCopy, triggerCutover, triggerCutover})
 	if trigger == triggerControl {
-		return trigger, 0
+		return trigger, controlGroup
 	}
 	if trigger != triggerRandom {
 		select {
