@@ -162,6 +162,7 @@ const referenceCapacity = 262 * megabyte
 func newReferenceDisk() diskModel { return newCappedDisk(referenceCapacity) }
 
 func TestRateApproachesTheDisksCapacityWithinTheLatencyLimit(t *testing.T) {
+	t.Parallel()
 	for name, newDisk := range map[string]func(float64) diskModel{"queue": newQueueDisk, "cap": newCappedDisk} {
 		for _, capacity := range []float64{100 * megabyte, referenceCapacity, 1000 * megabyte} {
 			t.Run(fmt.Sprintf("%s/%.0f", name, capacity/megabyte), func(t *testing.T) {
@@ -178,6 +179,7 @@ func TestRateApproachesTheDisksCapacityWithinTheLatencyLimit(t *testing.T) {
 }
 
 func TestRateYieldsToHarmThatNoQueueShowsAndRecovers(t *testing.T) {
+	t.Parallel()
 	// At 40 requests per second, the pauses and the time between them are four times as long.
 	for requestsPerSecond, reactionTime := range map[float64]time.Duration{40: 30 * time.Second, 750: 20 * time.Second} {
 		runModel(t, 1, newReferenceDisk, func(t *testing.T, m *leaderModel) {
@@ -212,6 +214,7 @@ func TestFailedRequestsLowerTheRate(t *testing.T) {
 }
 
 func TestLatencyFromAnotherCauseCostsAtMostATenthOfTheRate(t *testing.T) {
+	t.Parallel()
 	drawForTick := func(seed uint64) float64 {
 		return rand.New(rand.NewPCG(seed, uint64(time.Now().UnixNano()/int64(130*time.Millisecond)))).Float64()
 	}

@@ -9,6 +9,7 @@ import (
 var diskModels = map[string]func(bytesPerSecond float64) diskModel{"queue": newQueueDisk, "cap": newCappedDisk}
 
 func TestLatencyLimitHoldsForSeveralSeedsAndOnAVeryFastDisk(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("-short: the test simulates ten million writes")
 	}
@@ -33,6 +34,7 @@ func TestLatencyLimitHoldsForSeveralSeedsAndOnAVeryFastDisk(t *testing.T) {
 
 // The jump multiplies the requests by five, and leaves a third of the disk.
 func TestRateYieldsToTrafficJumpAndRecovers(t *testing.T) {
+	t.Parallel()
 	const reactionTime, lowerCapacity = 2 * time.Second, referenceCapacity / 3
 	for name, newDisk := range diskModels {
 		t.Run(name, func(t *testing.T) {

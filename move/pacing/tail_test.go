@@ -18,6 +18,7 @@ func (m *leaderModel) checkLatencyLimit(t *testing.T, duration time.Duration, mi
 
 // Bulk work causes one stall of 25 ms for every 200 MB, which most windows of the controller do not contain.
 func TestRateYieldsToRareStalls(t *testing.T) {
+	t.Parallel()
 	runModel(t, 1, newReferenceDisk, func(t *testing.T, m *leaderModel) {
 		var stalledAt time.Time
 		nextStallBytes := 200.0 * megabyte
@@ -37,6 +38,7 @@ func TestRateYieldsToRareStalls(t *testing.T) {
 }
 
 func TestShortMoveKeepsTheLatencyLimit(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{time.Second, 3 * time.Second, 8 * time.Second} {
 		runModel(t, 1, newReferenceDisk, func(t *testing.T, m *leaderModel) {
 			m.update(func() { m.harmfulRate = 60 * megabyte })
@@ -46,6 +48,7 @@ func TestShortMoveKeepsTheLatencyLimit(t *testing.T) {
 }
 
 func TestSlowDiskKeepsTheLatencyLimit(t *testing.T) {
+	t.Parallel()
 	for name, newDisk := range diskModels {
 		for _, capacity := range []float64{30 * megabyte, 60 * megabyte} {
 			for seed := range uint64(5) {

@@ -6,4 +6,4 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
-func TestMain(m *testing.M) { testslot.RunPackage(m, 2) }
+func TestMain(m *testing.M) { testslot.RunPackage(m, 3) }
