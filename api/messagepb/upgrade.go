@@ -56,6 +56,12 @@ func (s *ClusterStatus) ListUpgradeBlockers(version uint32) (blockers []*Upgrade
 	return blockers
 }
 
+// ListRunningEarlierReleases returns the live members of groups that do not support version.
+func ListRunningEarlierReleases(version uint32, groups ...*GroupStatus) []*UpgradeBlocker {
+	decided := &ClusterStatus{Groups: append([]*GroupStatus{{ClusterVersion: version}}, groups...)}
+	return decided.ListUpgradeBlockers(version)
+}
+
 // DescribeUpgradeBlockers returns a clause such as "nodes 4, 7 support version 4 at most; node 9 does not answer".
 func DescribeUpgradeBlockers(blockers []*UpgradeBlocker) string {
 	var versions []uint32

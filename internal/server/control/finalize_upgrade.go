@@ -84,8 +84,19 @@ func (s *session) alignVersions(target *group, status *bulkmoverpb.GroupStatus) 
 	case reportedVersion < version && s.proposeVersion(s.ctx, target, version) == nil:
 		status.ClusterVersion = version
 	case reportedVersion > version:
-		_ = s.proposeVersion(s.ctx, s.listSortedGroups()[0], reportedVersion) // The status names the members that refuse it.
+		if groups := s.listSortedGroups(); !canRunEarlierRelease(groups, reportedVersion) {
+			_ = s.proposeVersion(s.ctx, groups[0], reportedVersion) // The status names the members that refuse it.
+		}
 	}
+}
+
+// canRunEarlierRelease reports whether one of groups has a live member that lacks version, or has yet to be polled. A
+// group can get a version without a finalization, from control nodes that were started without their volumes.
+func canRunEarlierRelease(groups []*group, version uint32) bool {
+	return slices.ContainsFunc(groups, func(target *group) bool {
+		poll := target.getLatestPoll()
+		return poll.startTime.IsZero() || poll.hasLeader && len(messagepb.ListRunningEarlierReleases(version, poll.status)) > 0
+	})
 }
 
 // proposeVersion records no log index, because the group can be in a forced recovery.
@@ -107,8 +118,7 @@ func (s *session) proposeVersion(ctx context.Context, target *group, version uin
 // checkRegisteringVersion refuses a new group that has a member with an earlier release than the cluster's version.
 func (s *session) checkRegisteringVersion(status *bulkmoverpb.GroupStatus) error {
 	version := s.getClusterVersion()
-	cluster := &bulkmoverpb.ClusterStatus{Groups: []*bulkmoverpb.GroupStatus{{ClusterVersion: version}, status}}
-	if blockers := cluster.ListUpgradeBlockers(version); len(blockers) > 0 {
+	if blockers := messagepb.ListRunningEarlierReleases(version, status); len(blockers) > 0 {
 		return bulkmoverpb.NewInvalid("group %d cannot join a cluster of version %d: %s",
 			status.Id, version, messagepb.DescribeUpgradeBlockers(blockers))
 	}

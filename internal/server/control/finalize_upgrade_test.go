@@ -107,3 +107,14 @@ func TestFinalizedClusterRefusesAGroupWithThePreviousRelease(t *testing.T) {
 	c.groups = append(c.groups, group)
 	c.waitForVersion(clusterpb.MaxClusterVersion)
 }
+
+func TestGroupWithAHigherVersionCutsOffNoRunningMember(t *testing.T) {
+	c := startUnfinalizedCluster(t)
+	c.groups[1].runLocked(func() { c.groups[1].oldNodeID = 4 })
+	c.pollGroup(1)
+	c.applyCommand(2, clusterpb.NewSetClusterVersion(clusterpb.MaxClusterVersion))
+	c.pollGroup(2)
+	requireEqual(t, "the control group's version", memoryStore{memoryLog: c.log}.GetClusterVersion(), clusterpb.MinClusterVersion)
+	c.groups[1].runLocked(func() { c.groups[1].oldNodeID = 0 })
+	c.waitForVersion(clusterpb.MaxClusterVersion)
+}

@@ -35,10 +35,8 @@ func (r *Replica) checkProposalVersion(ctx context.Context, command *clusterpb.C
 // checkLiveMembersSupport protects a member that has gone back to an earlier release since the control group's check, and
 // that would stop at the command. A member that is down must not delay a group that has to catch up with the cluster.
 func (r *Replica) checkLiveMembersSupport(version uint32) error {
-	cluster := &bulkmoverpb.ClusterStatus{Groups: []*bulkmoverpb.GroupStatus{
-		{Id: r.config.Group, ClusterVersion: version, Nodes: r.ListNodeStatuses()},
-	}}
-	if blockers := cluster.ListUpgradeBlockers(version); len(blockers) > 0 {
+	group := &bulkmoverpb.GroupStatus{Id: r.config.Group, Nodes: r.ListNodeStatuses()}
+	if blockers := messagepb.ListRunningEarlierReleases(version, group); len(blockers) > 0 {
 		return messagepb.NewUpgradeBlockedRefusal(version, blockers)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -119,8 +120,8 @@ func (c *testCluster) repairAcrossReleases(follower uint64, partition, firstBina
 func TestRollingUpgradeAndRollbackUnderTraffic(t *testing.T) {
 	previousBinary := getPreviousBinary(t)
 	testslot.RunAlone(t)
-	// The rate makes a repair last for over a second.
-	c := startClusterWithBinary(t, previousBinary, t.TempDir(), "--fixed-bulk-rate", "4MB")
+	// The rate makes a repair last for about a second.
+	c := startClusterWithBinary(t, previousBinary, t.TempDir(), "--fixed-bulk-rate", "6MB")
 	// The first partition is moving throughout. The second completes a move in each mix of releases.
 	moving, alternating := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("alternating", destinationGroup, 8*chunkBytes)
 	moveID := c.startSlowMove(moving.Partition, destinationGroup)
@@ -212,6 +213,15 @@ func TestFinalizationWaitsForMembersAndThenRefusesPreviousRelease(t *testing.T) 
 	if status.GetClusterVersion() != clusterpb.MaxClusterVersion || len(status.UpgradeBlockers) > 0 {
 		t.Fatalf("after the finalization the status is {%v} (error: %v)", status, err)
 	}
+
+	// The previous command line keeps working.
+	for _, words := range [][]string{{"status"}, {"put", records.partition, "written-by", "previous"}, {"leader", "transfer", "1"}} {
+		command := exec.CommandContext(c.newContext(), previousBinary, append(words, "--endpoints", strings.Join(c.GetEndpoints(), ","))...)
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v of the previous release: %v\n%s", words, err, output)
+		}
+	}
+	records.values["written-by"] = "previous"
 
 	// The previous release refuses a member's directory, and the group refuses it with an empty one.
 	const nodeID = 6
