@@ -8,6 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // maxIntentCount bounds the unfinished creations and drops, each of which has a worker.
@@ -336,6 +337,10 @@ func (s *session) proposeUntilAnswered(entry *clusterpb.DirectoryEntry, owner *g
 			return newUnrepeatable("group %d was removed", owner.id)
 		}
 		err := s.authorizeOperation(owner, entry.OperationId)
+		if err == nil && entry.State == clusterpb.DirectoryEntry_STATE_CREATING && !inspectRecords(s, (*ownership.Records).AreConfirmed) {
+			// Old records can repeat a creation whose partition another group owns by now.
+			err = bulkmoverpb.NewUnavailable("the directory is unconfirmed")
+		}
 		if err == nil {
 			err = owner.proposeCommand(s.ctx, command)
 		}

@@ -80,6 +80,26 @@ func TestUnprovenRecordsDecideNothingUntilEveryGroupHasReported(t *testing.T) {
 	requireRefusal(c, (*Service).CreatePartition, creation, reasonInvalid, "disks are old")
 }
 
+func TestUnprovenRecordsRepeatNoCreation(t *testing.T) {
+	c := startRestorableCluster(t)
+	c.groups[1].setLeader(0)
+	waitUntil(t, "the creation is recorded", func() bool {
+		_, _ = c.getLeader().CreatePartition(newShortContext(t), &bulkmoverpb.CreatePartitionRequest{Name: "later", Group: 1})
+		return c.waitForSession().session.Load().getEntry("later") != nil
+	})
+	restoreRecords := c.backUpRecords()
+	c.resumeGroup(1)
+	waitUntil(t, "the creation has ended", func() bool {
+		return c.waitForSession().session.Load().getEntry("later").State == clusterpb.DirectoryEntry_STATE_ACTIVE
+	})
+	c.completeMove(c.startMove("later", 2, nil))
+	c.groups[2].setLeader(0)
+	c.rebuildGroup(1)
+	restoreRecords()
+	c.stopGroup(2) // This outlasts the delay of a creation after a change of the leader.
+	requireEqual(t, "whether the rebuilt group has created the partition again", c.groups[1].isServing("later"), false)
+}
+
 func TestReportsAndLostGroupsOutlastTheControlLeader(t *testing.T) {
 	c := startRestorableCluster(t)
 	c.backUpRecords()()

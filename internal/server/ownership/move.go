@@ -68,7 +68,7 @@ func (d *decision) instructSource(outgoing *clusterpb.OutgoingMove) Actions {
 	case outgoing.GetFinished(), outgoing.GetDecision() == catalog.Aborted, HasEnded(record) && outgoing == nil:
 		return Actions{}
 	case isAborting && isUndecided:
-		return d.abortUndecidedMove(outgoing != nil)
+		return d.abortUndecidedMove()
 	case isAborting && !outgoing.Delivered:
 		return d.cancelCommittedMove(outgoing.Attempt)
 	case revision > record.Revision: // The record is from old disks.
@@ -96,44 +96,38 @@ func (d *decision) proposeSpec() error {
 	return d.proposeAll(newProposal(d.move.Move.SourceGroup, "put", "", NewPutMoveCommand(d.NewMoveSpec(d.move))))
 }
 
-func (d *decision) proposeAbort(abort *clusterpb.AbortMove) error {
-	abort.Spec, abort.Reason = d.NewMoveSpec(d.move), d.move.AbortReason
+// proposeAbort is refused by a source that has neither the move nor its partition. Such a source can have lost a commit.
+func (d *decision) proposeAbort() error {
+	abort := &clusterpb.AbortMove{
+		Spec: d.NewMoveSpec(d.move), Reason: d.move.AbortReason, IsRevoked: d.move.IsAbortPending && d.move.IsRevocationStarted,
+		RequiresPartition: true,
+	}
 	return d.proposeAll(newProposal(d.move.Move.SourceGroup, "abort", "", &clusterpb.Command{Kind: &clusterpb.Command_AbortMove{AbortMove: abort}}))
+}
+
+// isMissingAtSource reports whether err is that refusal.
+func isMissingAtSource(err error) bool {
+	return messagepb.GetRefusal(err).GetReason() == messagepb.Refusal_REASON_NOT_FOUND
 }
 
 // abortUndecidedMove proposes AbortMove. It ends the move itself only if the source has no record of it and cannot have
 // committed it.
-func (d *decision) abortUndecidedMove(isKnownAtSource bool) Actions {
-	if !isKnownAtSource {
-		source := d.readReport(ReadSource)
-		if source == nil {
-			return Actions{}
-		}
-		if d.hasLostPartition(source) {
-			return d.endAtDestination()
-		}
-	}
-	rejection := d.proposeAbort(&clusterpb.AbortMove{})
-	if rejection != nil && !isRejected(rejection) {
+func (d *decision) abortUndecidedMove() Actions {
+	rejection := d.proposeAbort()
+	switch {
+	case isMissingAtSource(rejection):
+		return d.endAtDestination()
+	case rejection != nil && !isRejected(rejection):
 		return Actions{}
 	}
 	if polled := d.readReport(ReadOutgoingMove); polled == nil || polled.Outgoing != nil {
 		return d.followSource(polled)
 	}
 	if rejection != nil {
-		// A new leader may not show a commit yet. A linearizable read has its redirect.
-		source := d.readReport(ReadSource)
-		if source == nil || catalog.IsAwaitingActivation(source.Partition) ||
-			source.Partition.GetRedirect().GetId() == d.move.Move.DestinationGroup {
+		// A new leader may not show a commit yet. A linearizable read does.
+		if source := d.readReport(ReadSource); source == nil || !catalog.IsOwned(source.Partition) {
 			return Actions{}
 		}
 	}
 	return editMove(d.move, func(edited *clusterpb.MoveRecord) { MarkAborted(edited, edited.AbortReason, d.UnixMs) })
-}
-
-// hasLostPartition reports whether the source, which has sent the report, neither owns the partition nor has handed it over.
-// A redirect to no later epoch than the directory's is from before the partition last arrived, and so is a prepared copy.
-func (d *decision) hasLostPartition(source *Report) bool {
-	return !catalog.IsOwned(source.Partition) && (catalog.IsAwaitingActivation(source.Partition) ||
-		catalog.GetRedirectEpoch(source.Partition) <= d.Entries[d.move.Move.Partition].GetEpoch())
 }

@@ -2,7 +2,6 @@ package ownership
 
 import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -114,8 +113,8 @@ func (d *decision) deliverPendingAbort() Actions {
 			d.findings.IsSourceRebuilt = new(source != nil)
 			return Actions{}
 		}
-		err = d.proposeAbort(&clusterpb.AbortMove{IsRevoked: d.move.IsRevocationStarted, RequiresPartition: true})
-		if messagepb.GetRefusal(err).GetReason() == messagepb.Refusal_REASON_NOT_FOUND {
+		err = d.proposeAbort()
+		if isMissingAtSource(err) {
 			// The read has seen an earlier partition of this name or its redirect, or has preceded a restore.
 			d.findings.IsSourceRebuilt = new(true)
 			return Actions{}
@@ -129,4 +128,11 @@ func (d *decision) deliverPendingAbort() Actions {
 		return Actions{}
 	}
 	return editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.IsAbortPending = false })
+}
+
+// hasLostPartition reports whether the source, which has sent the report, neither owns the partition nor has handed it over.
+// A redirect to no later epoch than the directory's is from before the partition last arrived, and so is a prepared copy.
+func (d *decision) hasLostPartition(source *Report) bool {
+	return !catalog.IsOwned(source.Partition) && (catalog.IsAwaitingActivation(source.Partition) ||
+		catalog.GetRedirectEpoch(source.Partition) <= d.Entries[d.move.Move.Partition].GetEpoch())
 }

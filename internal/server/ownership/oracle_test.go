@@ -1,0 +1,153 @@
+package ownership
+
+import (
+	"fmt"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// oracle is what the checks know beyond the state of the cluster. No restore changes it.
+type oracle struct {
+	// names has the name of each lineage, and latestWrites its latest acknowledged write.
+	names        map[int]string
+	latestWrites map[int]int
+	// lostAt has, by lineage, the latest step at which a fault has replaced a disk with a copy of it.
+	lostAt map[int]int
+	// givenUpAt has, by name, the step of the latest drop or creation. Each gives up all earlier lineages.
+	givenUpAt map[string]int
+	// hasUnnoticedFault means that a key can have two owners until the next comparison.
+	hasUnnoticedFault bool
+	// hasReusedID means that restored records can give an ID another meaning than a group does. It is such a fault.
+	hasReusedID bool
+	// hasRecoveredWithoutDirectory means that old records have completed a forced recovery.
+	hasRecoveredWithoutDirectory bool
+	violation                    string
+}
+
+func newOracle() oracle {
+	return oracle{names: map[int]string{}, latestWrites: map[int]int{}, lostAt: map[int]int{}, givenUpAt: map[string]int{}}
+}
+
+func (s *simulation) reportViolation(format string, arguments ...any) {
+	if s.violation == "" {
+		s.violation = fmt.Sprintf("step %d: %s", s.step, fmt.Sprintf(format, arguments...))
+		s.logStep("VIOLATION: %s", s.violation)
+	}
+}
+
+// noteUnnoticedFaults takes an applied message. These are the limits that docs/recovery.md states.
+func (s *simulation) noteUnnoticedFaults(sent message) {
+	switch command := sent.command; {
+	case command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil:
+		// The request has outlived a restore, whose disks lack the operation's ID or its end.
+		s.hasReusedID = s.hasReusedID || sent.sentStep < int(s.control.startID)
+		s.hasUnnoticedFault = s.hasUnnoticedFault || s.hasReusedID || sent.sentStep < s.groups[sent.groupID].replacedAt
+	case command.GetApplyDirectoryOwnership() != nil && !command.GetApplyDirectoryOwnership().EndsOutgoingMoves:
+		s.hasRecoveredWithoutDirectory = true
+	case command.GetActivate() != nil && s.hasRecoveredWithoutDirectory:
+		s.hasUnnoticedFault = true // No group claims a partition between its commit and its activation.
+	}
+}
+
+func (s *simulation) listServingGroups(name string) (ids []uint64) {
+	for _, g := range s.groups[1:] {
+		if g.getServedStore(name) != 0 {
+			ids = append(ids, g.id)
+		}
+	}
+	return ids
+}
+
+// checkOwners requires at most one serving owner of each partition.
+func (s *simulation) checkOwners() {
+	for _, name := range partitionNames {
+		if ids := s.listServingGroups(name); len(ids) > 1 && s.hasUnnoticedFault {
+			s.events[eventTwoOwners]++
+		} else if len(ids) > 1 {
+			s.reportViolation("two owners: groups %v serve partition %q", ids, name)
+		}
+	}
+}
+
+// writeRecord writes to name at g, and requires that the store has every earlier write that no fault can have destroyed.
+func (s *simulation) writeRecord(g *simulatedGroup, name string) {
+	if g.getServedStore(name) == 0 {
+		return
+	}
+	g.index++
+	effect, err := g.catalog.Apply(g.index, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{Partition: name}}})
+	if err != nil {
+		return
+	}
+	content := g.stores[effect.StoreID]
+	if latest := s.latestWrites[content.lineage]; content.lastWrite < latest && s.lostAt[content.lineage] < latest && !s.hasUnnoticedFault {
+		s.reportViolation("lost write: group %d serves partition %q without write %d", g.id, name, latest)
+	}
+	content.lastWrite, s.latestWrites[content.lineage] = s.step, s.step
+	g.stores[effect.StoreID] = content
+	s.logStep("group %d writes to %q", g.id, name)
+}
+
+// checkDeletion takes a store that sent has deleted, and whether the group owned it.
+func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned bool) {
+	name, isRecovery := s.names[removed.lineage], sent.command.GetApplyDirectoryOwnership() != nil
+	// Version 4 cannot quarantine an incoming copy, or one that a second restore has brought back since the command was sent.
+	isUnprotected := isRecovery && s.clusterVersion == clusterpb.ClusterVersion4 && (!wasOwned || sent.evidenceStep < s.groups[sent.groupID].replacedAt)
+	switch {
+	case isUnprotected:
+	case isRecovery && wasOwned && removed.lastWrite != removed.lineage:
+		s.reportViolation("deleted copy: a forced recovery has deleted partition %q from group %d", name, sent.groupID)
+	case s.givenUpAt[name] > removed.lineage:
+		s.lostAt[removed.lineage] = s.step // A restore of every disk can bring an earlier version back.
+	case !removed.isComplete, s.hasReusedID && sent.command.GetDropPartition() != nil:
+	case s.lostAt[removed.lineage] >= sent.evidenceStep: // The other copy was destroyed after the decision.
+	case sent.isFromMover && sent.command.GetReleaseSource() != nil: // The partition has been read back, or has moved on.
+	case sent.isFromMover && s.hasUnnoticedFault: // The source that aborts can serve an earlier partition of this name.
+	case !s.hasCompleteCopy(removed.lineage):
+		s.reportViolation("deleted copy: group %d has deleted the only copy of partition %q", sent.groupID, name)
+	}
+}
+
+func (s *simulation) hasCompleteCopy(lineage int) bool {
+	for _, g := range s.groups[1:] {
+		for _, content := range g.stores {
+			if content.lineage == lineage && content.isComplete {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findUnconvergedState returns "" if the healed cluster has no work left. Old records change nothing, so only the groups
+// must converge then.
+func (s *simulation) findUnconvergedState() string {
+	c := &s.control
+	if len(s.lateMessages) > 0 {
+		return "a message is in flight"
+	}
+	for _, g := range s.groups[1:] {
+		if known := c.groups[g.id]; g.isRecovering() || known.IsRecovering || !known.IsAnswering || len(g.catalog.GetInventory().SuspendedPartitions) > 0 {
+			return fmt.Sprintf("group %d has not completed its recovery", g.id)
+		}
+	}
+	for _, name := range partitionNames {
+		ids, entry := s.listServingGroups(name), c.Entries[name]
+		switch {
+		case len(ids) > 1:
+			return fmt.Sprintf("groups %v serve partition %q", ids, name)
+		case c.IsOld, s.hasReusedID:
+		case c.OpenMoveIDs[name] != 0 || entry.GetState() != clusterpb.DirectoryEntry_STATE_ACTIVE:
+			return fmt.Sprintf("an operation on partition %q has not ended", name)
+		case s.hasUnnoticedFault:
+		case len(ids) == 1 && ids[0] != entry.GetGroup():
+			return fmt.Sprintf("group %d serves partition %q, whose entry is {%v}", ids[0], name, entry)
+		case len(ids) == 1 && s.groups[ids[0]].catalog.GetPartition(name).State != catalog.Serving:
+			return fmt.Sprintf("partition %q is frozen", name)
+		case len(ids) == 0 && entry != nil && s.lostAt[s.givenUpAt[name]] == 0 && s.events[eventControlRestore] == 0:
+			return fmt.Sprintf("no group serves partition %q, of which no fault has destroyed a copy", name)
+		}
+	}
+	return ""
+}

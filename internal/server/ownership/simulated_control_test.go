@@ -1,0 +1,342 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// controlDisks is what a backup of the control group holds.
+type controlDisks struct {
+	Records
+	groups [groupCount + 1]Group
+	// isAbandoned means that an earlier backup has been restored since this one was made.
+	isAbandoned bool
+}
+
+func (d controlDisks) clone() controlDisks {
+	d.Entries, d.Moves, d.OpenMoveIDs = maps.Clone(d.Entries), maps.Clone(d.Moves), maps.Clone(d.OpenMoveIDs)
+	return d
+}
+
+// simulatedControl does the bookkeeping of package control around the real reconciler.
+type simulatedControl struct {
+	controlDisks
+	backups []controlDisks
+	startID uint64
+	// The fields below are the leader's memory. The rounds are by move ID and by group ID.
+	moveRounds, pollRounds map[uint64]*simulatedRound
+	comparison             *simulatedRound
+	claims                 ClaimIndex
+	isSourceRebuilt        map[uint64]bool
+}
+
+// simulatedRound is a Round whose requests are performed one in each step.
+type simulatedRound struct {
+	*Round
+	startStep int
+	requests  Actions
+	survey    Survey
+}
+
+func (c *simulatedControl) GetUnprovenStartID() uint64 { return c.startID }
+func (c *simulatedControl) ListGroupIDs() []uint64     { return groupIDs }
+func (c *simulatedControl) GetGroup(id uint64) Group   { return c.groups[id] }
+
+func (c *simulatedControl) changeLeader() {
+	c.moveRounds, c.pollRounds, c.isSourceRebuilt = map[uint64]*simulatedRound{}, map[uint64]*simulatedRound{}, map[uint64]bool{}
+	c.comparison, c.claims, c.Groups = nil, ClaimIndex{}, c
+	for _, id := range groupIDs {
+		c.groups[id].IsAnswering, c.groups[id].HasOutage = false, false
+	}
+}
+
+func (c *simulatedControl) storeChanges(actions Actions) {
+	for _, entry := range actions.Entries {
+		c.Entries[entry.Name] = entry
+	}
+	for _, record := range actions.Moves {
+		id, name := record.Move.Id, record.Move.Partition
+		if c.Moves[id] = record; !HasEnded(record) {
+			c.OpenMoveIDs[name] = id
+		} else if c.OpenMoveIDs[name] == id {
+			delete(c.OpenMoveIDs, name)
+		}
+	}
+	for _, record := range actions.Groups {
+		c.groups[record.Id].Record, c.IsOld = record, c.IsOld || record.UnknownOperationId != 0
+	}
+}
+
+func (c *simulatedControl) editGroup(id uint64, edit func(*clusterpb.GroupRecord)) {
+	edited := proto.CloneOf(c.groups[id].Record)
+	edit(edited)
+	c.storeChanges(Actions{Groups: []*clusterpb.GroupRecord{edited}})
+}
+
+// allocateID returns the ID of a new operation on the groups with ids.
+func (c *simulatedControl) allocateID(ids ...uint64) uint64 {
+	c.LastID++
+	for _, id := range ids {
+		c.editGroup(id, func(record *clusterpb.GroupRecord) { record.LastId = new(c.LastID) })
+	}
+	return c.LastID
+}
+
+func (c *simulatedControl) listTrackedMoves() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Moves)), func(id uint64) bool { return HasEnded(c.Moves[id]) && !NeedsTracker(c.Moves[id]) })
+}
+
+// stepRound performs one request of round, and returns false once the round has ended.
+func (s *simulation) stepRound(round *simulatedRound) bool {
+	if round.requests.IsEmpty() {
+		actions, findings := s.reconcile(&s.control.Records, round.Round)
+		if findings.IsSourceRebuilt != nil {
+			s.control.isSourceRebuilt[round.move.Move.Id] = *findings.IsSourceRebuilt
+		}
+		s.countActions(actions)
+		if actions.HasChanges() {
+			s.logStep("the control group stores %v %v %v", actions.Entries, actions.Moves, actions.Groups)
+			s.control.storeChanges(actions)
+			round.RecordChanges(actions)
+			return true
+		}
+		if round.requests, round.survey = actions, (Survey{}); actions.IsEmpty() {
+			return false
+		}
+	}
+	switch requests := &round.requests; {
+	case requests.Read != nil:
+		round.RecordReport(*requests.Read, s.fetchReport(requests.Read.Kind, round.move.Move))
+		requests.Read = nil
+	case len(requests.Proposals) > 0:
+		proposal := requests.Proposals[0]
+		round.RecordOutcome(proposal, s.sendMessage(message{groupID: proposal.GroupID, command: proposal.Command, evidenceStep: round.startStep}))
+		requests.Proposals = requests.Proposals[1:]
+	default:
+		if g := s.groups[requests.SurveyedGroupIDs[0]]; g.hasLeader() && !s.isLost() {
+			round.survey[g.id] = NewInventory(g.getStatus(), true)
+		}
+		if requests.SurveyedGroupIDs = requests.SurveyedGroupIDs[1:]; len(requests.SurveyedGroupIDs) == 0 {
+			round.RecordSurvey(round.survey)
+		}
+	}
+	return true
+}
+
+func (s *simulation) fetchReport(kind ReadKind, move *messagepb.Move) *Report {
+	g := s.groups[move.DestinationGroup]
+	switch kind {
+	case ReadOutgoingMove, ReadSource:
+		g = s.groups[move.SourceGroup]
+	case ReadOwner:
+		if entry := s.control.Entries[move.Partition]; entry == nil || s.groups[entry.Group].getServedStore(move.Partition) == 0 {
+			return nil
+		}
+		return &Report{}
+	}
+	if !g.hasLeader() || s.isLost() || g.isRecovering() && (kind == ReadSource || kind == ReadDestination) {
+		return nil
+	}
+	if kind != ReadOutgoingMove {
+		record := g.catalog.GetPartition(move.Partition)
+		return &Report{
+			Partition: record, LastIndex: g.catalog.GetStore(record.GetStoreId()).GetLastIndex(),
+			CopiedIndex: new(g.stores[record.GetStoreId()].copiedIndex),
+		}
+	}
+	report := &Report{Outgoing: g.catalog.GetMove(move.Id), Progress: &messagepb.MoveProgress{State: stateRunning}}
+	switch outgoing := report.Outgoing; {
+	case outgoing == nil:
+	case outgoing.Spec.Partition != move.Partition || outgoing.Spec.Destination.Id != move.DestinationGroup:
+		return nil // Restored records have used the ID again.
+	case !s.isHealed && s.drawEvent(eventStaleRead, 0.03):
+		report.Outgoing = nil // A new leader has yet to apply its log.
+	case outgoing.Decision == catalog.Aborted:
+		report.Progress.State = stateAborted
+	case outgoing.Delivered:
+		report.Progress.State = stateCompleted
+	}
+	return report
+}
+
+// stepTracker admits the move with id, or advances its round.
+func (s *simulation) stepTracker(id uint64) {
+	c := &s.control
+	switch record := c.Moves[id]; {
+	case IsQueued(record) && c.AreConfirmed():
+		c.storeChanges(editMove(record, func(edited *clusterpb.MoveRecord) {
+			edited.Move.Progress.State = stateRunning
+			edited.SourceHistory, edited.DestinationHistory =
+				c.groups[record.Move.SourceGroup].History.Encode(), c.groups[record.Move.DestinationGroup].History.Encode()
+		}))
+	case NeedsTracker(record):
+		if c.moveRounds[id] == nil {
+			c.moveRounds[id] = &simulatedRound{Round: NewMoveRound(&c.Records, record), startStep: s.step}
+		}
+		if !s.stepRound(c.moveRounds[id]) {
+			delete(c.moveRounds, id)
+		}
+	}
+}
+
+// stepPoll polls g, or advances the round of its forced recovery.
+func (s *simulation) stepPoll(g *simulatedGroup) {
+	c := &s.control
+	if round := c.pollRounds[g.id]; round != nil {
+		if !s.stepRound(round) {
+			delete(c.pollRounds, g.id)
+		}
+		return
+	}
+	known := &c.groups[g.id]
+	if !g.hasLeader() || s.isLost() {
+		known.IsAnswering, known.HasOutage = false, !known.IsAnswering
+		c.claims.SetClaims(g.id, nil)
+		return
+	}
+	status := g.getStatus()
+	inventory := NewInventory(status, true)
+	s.compareInventory(status)
+	c.claims.SetClaims(g.id, inventory.Claims)
+	if inventory.History.Incarnation != known.History.Incarnation || inventory.History.RestoreCount >= known.History.RestoreCount {
+		known.History, known.IsRecovering = inventory.History, false
+	}
+	known.IsAnswering, known.HasOutage, known.PolledHistory = !known.IsRecovering, false, inventory.History
+	if known.AwaitsDirectory(inventory) {
+		c.pollRounds[g.id] = &simulatedRound{Round: NewGroupRound(&c.Records, []uint64{g.id}), startStep: s.step}
+	}
+	for _, command := range c.ListGarbage(g.id, status.Inventory) {
+		_ = s.sendMessage(message{groupID: g.id, command: command, evidenceStep: s.step})
+	}
+}
+
+func (s *simulation) compareInventory(status *messagepb.GroupStatus) {
+	c, record := &s.control, s.control.groups[status.Id].Record
+	if record.UnknownOperationId != 0 ||
+		HasReported(record, c.startID) && status.Inventory.HighestOperationId <= record.GetLastId() && !record.IsDeclaredLost {
+		return
+	}
+	c.editGroup(status.Id, func(edited *clusterpb.GroupRecord) {
+		if edited.UnknownOperationId = c.FindUnknownOperation(record, status.Inventory); edited.UnknownOperationId != 0 {
+			s.events[eventOldRecords]++
+			return
+		}
+		edited.ReportedStartId, edited.IsDeclaredLost = c.startID, false
+		for _, id := range status.Inventory.OutgoingMoveIds {
+			if IsQueued(c.Moves[id]) {
+				c.storeChanges(editMove(c.Moves[id], func(started *clusterpb.MoveRecord) { started.Move.Progress.State = stateRunning }))
+			}
+		}
+	})
+	s.logStep("the control group has the report {%v}", c.groups[status.Id].Record)
+}
+
+// stepComparison advances the round of the groups whose claims conflict.
+func (s *simulation) stepComparison() {
+	c := &s.control
+	if c.comparison == nil {
+		ids := c.claims.ListConflictingGroups()
+		if c.IsOld && len(c.pollRounds) > 0 {
+			ids = groupIDs
+		}
+		if len(ids) == 0 {
+			return
+		}
+		c.comparison = &simulatedRound{Round: NewGroupRound(&c.Records, ids), startStep: s.step}
+	}
+	if !s.stepRound(c.comparison) {
+		c.comparison = nil
+	}
+}
+
+// stepIntent proposes the unfinished creation or drop of name, if any.
+func (s *simulation) stepIntent(name string) {
+	c, entry := &s.control, s.control.Entries[name]
+	if entry.GetState() == clusterpb.DirectoryEntry_STATE_ACTIVE || !c.AreConfirmed() {
+		return
+	}
+	propose := func(command *clusterpb.Command) error {
+		content := storeContent{lineage: s.lineages[entry], lastWrite: s.lineages[entry], isComplete: true}
+		return s.sendMessage(message{groupID: entry.Group, command: command, content: content, evidenceStep: s.step})
+	}
+	if entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
+		creation := &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
+			CreatePartition: &clusterpb.CreatePartition{Partition: name, Id: entry.OperationId},
+		}}
+		err := propose(creation)
+		if isRejected(err) {
+			if err = propose(NewDiscardCommand(name, entry.OperationId)); err == nil {
+				err = propose(creation)
+			}
+		}
+		if err == nil {
+			c.Entries[name] = &clusterpb.DirectoryEntry{Name: name, Group: entry.Group, Epoch: 1, OperationId: entry.OperationId}
+		}
+		if !isRejected(err) {
+			return
+		}
+	} else if propose(&clusterpb.Command{Kind: &clusterpb.Command_DropPartition{
+		DropPartition: &clusterpb.DropPartition{Partition: name, Id: entry.OperationId},
+	}}) != nil {
+		return
+	}
+	delete(c.Entries, name)
+	for _, id := range c.listTrackedMoves() {
+		if record := c.Moves[id]; record.Move.Partition == name && record.Move.Options.KeepSourceMs > 0 {
+			c.storeChanges(editMove(record, func(edited *clusterpb.MoveRecord) {
+				edited.Move.Options.KeepSourceMs, edited.Revision = 0, record.Revision+1
+			}))
+		}
+	}
+}
+
+// requestOperation makes the request of an operator that is possible for name, if any.
+func (s *simulation) requestOperation(name string) {
+	c, entry, groupID := &s.control, s.control.Entries[name], s.drawGroup().id
+	hasPendingAbort := slices.ContainsFunc(c.listTrackedMoves(), func(id uint64) bool {
+		return c.Moves[id].IsAbortPending && c.Moves[id].Move.Partition == name && id > entry.GetOperationId() && !c.isSourceRebuilt[id]
+	})
+	switch {
+	case c.OpenMoveIDs[name] != 0:
+		if s.random.Float64() < 0.15 {
+			s.cancelMove(c.OpenMoveIDs[name])
+		}
+	case !c.AreConfirmed():
+	case entry == nil:
+		created := &clusterpb.DirectoryEntry{
+			Name: name, Group: groupID, Epoch: 1, State: clusterpb.DirectoryEntry_STATE_CREATING, OperationId: c.allocateID(groupID),
+		}
+		c.Entries[name], s.lineages[created], s.givenUpAt[name] = created, s.step, s.step
+		s.names[s.step] = name
+		s.logStep("the operator creates {%v}", created)
+	case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE || hasPendingAbort:
+	case s.drawEvent(eventDrop, 0.15):
+		dropped := proto.CloneOf(entry)
+		dropped.State, dropped.OperationId = clusterpb.DirectoryEntry_STATE_DROPPING, c.allocateID(entry.Group)
+		c.Entries[name], s.givenUpAt[name] = dropped, s.step
+		s.logStep("the operator drops {%v}", dropped)
+	case groupID != entry.Group:
+		move := &messagepb.Move{
+			Id: c.allocateID(entry.Group, groupID), Partition: name, SourceGroup: entry.Group, DestinationGroup: groupID,
+			Options: &messagepb.MoveOptions{KeepSourceMs: s.random.Uint64N(2)}, Progress: &messagepb.MoveProgress{State: stateQueued},
+		}
+		if previous := c.Moves[entry.CompletedMoveId]; IsSourceRetained(previous) && previous.Move.SourceGroup == groupID {
+			move.ReversesMoveId = previous.Move.Id
+		}
+		c.storeChanges(Actions{Moves: []*clusterpb.MoveRecord{{Move: move, Revision: 1}}})
+		s.logStep("the operator starts {%v}", move)
+	}
+}
+
+func (s *simulation) cancelMove(id uint64) {
+	if record := s.control.Moves[id]; IsRunning(record) && record.AbortReason == "" {
+		s.control.storeChanges(editMove(record, func(edited *clusterpb.MoveRecord) { edited.AbortReason = "cancelled" }))
+		s.logStep("the operator cancels move %d", id)
+	}
+}
