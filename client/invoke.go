@@ -44,6 +44,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_ListMoves_FullMethodName:         kindRead,
 	bulkmoverpb.Admin_CreatePartition_FullMethodName:   kindWrite,
 	bulkmoverpb.Admin_DropPartition_FullMethodName:     kindWrite,
+	bulkmoverpb.Admin_DiscardCopy_FullMethodName:       kindWrite,
 	bulkmoverpb.Admin_StartMove_FullMethodName:         kindIdempotentWrite,
 	bulkmoverpb.Admin_UpdateMove_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_CancelMove_FullMethodName:        kindIdempotentWrite,

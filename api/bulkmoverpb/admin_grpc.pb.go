@@ -174,6 +174,7 @@ const (
 	Admin_GetPartition_FullMethodName      = "/bulkmover.v1.Admin/GetPartition"
 	Admin_ListPartitions_FullMethodName    = "/bulkmover.v1.Admin/ListPartitions"
 	Admin_DropPartition_FullMethodName     = "/bulkmover.v1.Admin/DropPartition"
+	Admin_DiscardCopy_FullMethodName       = "/bulkmover.v1.Admin/DiscardCopy"
 	Admin_VerifyPartition_FullMethodName   = "/bulkmover.v1.Admin/VerifyPartition"
 	Admin_StartMove_FullMethodName         = "/bulkmover.v1.Admin/StartMove"
 	Admin_GetMove_FullMethodName           = "/bulkmover.v1.Admin/GetMove"
@@ -205,6 +206,8 @@ type AdminClient interface {
 	GetPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Partition, error)
 	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error)
 	DropPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Empty, error)
+	// DiscardCopy deletes the copy of a partition that a group keeps in quarantine. It never deletes a served one.
+	DiscardCopy(ctx context.Context, in *DiscardCopyRequest, opts ...grpc.CallOption) (*Empty, error)
 	// VerifyPartition rescans every replica at one version.
 	VerifyPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Verification, error)
 	StartMove(ctx context.Context, in *StartMoveRequest, opts ...grpc.CallOption) (*Move, error)
@@ -218,7 +221,7 @@ type AdminClient interface {
 	// RemoveGroup unregisters a data group that holds no data. Its ID cannot be used again.
 	RemoveGroup(ctx context.Context, in *RemoveGroupRequest, opts ...grpc.CallOption) (*Empty, error)
 	// AcceptRestore lets a data group serve from old disks, without the writes that they lack. The group first
-	// deletes its copies of the partitions that have moved away or been dropped since.
+	// quarantines its copies of the partitions that have moved away or been dropped since.
 	AcceptRestore(ctx context.Context, in *AcceptRestoreRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	// RebuildGroup lets the voters of a data group, which must be running with empty disks, form it again without its
 	// partitions. The group's earlier disks never serve again.
@@ -300,6 +303,16 @@ func (c *adminClient) DropPartition(ctx context.Context, in *PartitionRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Admin_DropPartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) DiscardCopy(ctx context.Context, in *DiscardCopyRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_DiscardCopy_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -461,6 +474,8 @@ type AdminServer interface {
 	GetPartition(context.Context, *PartitionRequest) (*Partition, error)
 	ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error)
 	DropPartition(context.Context, *PartitionRequest) (*Empty, error)
+	// DiscardCopy deletes the copy of a partition that a group keeps in quarantine. It never deletes a served one.
+	DiscardCopy(context.Context, *DiscardCopyRequest) (*Empty, error)
 	// VerifyPartition rescans every replica at one version.
 	VerifyPartition(context.Context, *PartitionRequest) (*Verification, error)
 	StartMove(context.Context, *StartMoveRequest) (*Move, error)
@@ -474,7 +489,7 @@ type AdminServer interface {
 	// RemoveGroup unregisters a data group that holds no data. Its ID cannot be used again.
 	RemoveGroup(context.Context, *RemoveGroupRequest) (*Empty, error)
 	// AcceptRestore lets a data group serve from old disks, without the writes that they lack. The group first
-	// deletes its copies of the partitions that have moved away or been dropped since.
+	// quarantines its copies of the partitions that have moved away or been dropped since.
 	AcceptRestore(context.Context, *AcceptRestoreRequest) (*GroupStatus, error)
 	// RebuildGroup lets the voters of a data group, which must be running with empty disks, form it again without its
 	// partitions. The group's earlier disks never serve again.
@@ -512,6 +527,9 @@ func (UnimplementedAdminServer) ListPartitions(context.Context, *ListPartitionsR
 }
 func (UnimplementedAdminServer) DropPartition(context.Context, *PartitionRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropPartition not implemented")
+}
+func (UnimplementedAdminServer) DiscardCopy(context.Context, *DiscardCopyRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method DiscardCopy not implemented")
 }
 func (UnimplementedAdminServer) VerifyPartition(context.Context, *PartitionRequest) (*Verification, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyPartition not implemented")
@@ -698,6 +716,24 @@ func _Admin_DropPartition_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).DropPartition(ctx, req.(*PartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_DiscardCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiscardCopyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).DiscardCopy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_DiscardCopy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).DiscardCopy(ctx, req.(*DiscardCopyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -988,6 +1024,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DropPartition",
 			Handler:    _Admin_DropPartition_Handler,
+		},
+		{
+			MethodName: "DiscardCopy",
+			Handler:    _Admin_DiscardCopy_Handler,
 		},
 		{
 			MethodName: "VerifyPartition",

@@ -72,6 +72,7 @@ type ListMovesResponse = messagepb.ListMovesResponse
 type UpdateMoveRequest = messagepb.UpdateMoveRequest
 type NodeAddress = messagepb.NodeAddress
 type AddGroupRequest = messagepb.AddGroupRequest
+type DiscardCopyRequest = messagepb.DiscardCopyRequest
 type SetGroupDrainingRequest = messagepb.SetGroupDrainingRequest
 type AcceptRestoreRequest = messagepb.AcceptRestoreRequest
 type RebuildGroupRequest = messagepb.RebuildGroupRequest

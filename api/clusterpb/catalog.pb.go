@@ -1082,6 +1082,7 @@ type Command struct {
 	//	*Command_ApplyDirectoryOwnership
 	//	*Command_ForgetNames
 	//	*Command_QuarantinePartition
+	//	*Command_DiscardQuarantined
 	//	*Command_UpdateRegistry
 	//	*Command_SetClusterVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -1333,6 +1334,15 @@ func (x *Command) GetQuarantinePartition() *QuarantinePartition {
 	return nil
 }
 
+func (x *Command) GetDiscardQuarantined() *DiscardQuarantined {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DiscardQuarantined); ok {
+			return x.DiscardQuarantined
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUpdateRegistry() *messagepb.GroupRegistry {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_UpdateRegistry); ok {
@@ -1450,6 +1460,10 @@ type Command_QuarantinePartition struct {
 	QuarantinePartition *QuarantinePartition `protobuf:"bytes,42,opt,name=quarantine_partition,json=quarantinePartition,proto3,oneof"`
 }
 
+type Command_DiscardQuarantined struct {
+	DiscardQuarantined *DiscardQuarantined `protobuf:"bytes,90,opt,name=discard_quarantined,json=discardQuarantined,proto3,oneof"`
+}
+
 type Command_UpdateRegistry struct {
 	// Adds its data groups to Catalog.registry, and replaces that registry's other fields.
 	UpdateRegistry *messagepb.GroupRegistry `protobuf:"bytes,43,opt,name=update_registry,json=updateRegistry,proto3,oneof"`
@@ -1504,6 +1518,8 @@ func (*Command_ApplyDirectoryOwnership) isCommand_Kind() {}
 func (*Command_ForgetNames) isCommand_Kind() {}
 
 func (*Command_QuarantinePartition) isCommand_Kind() {}
+
+func (*Command_DiscardQuarantined) isCommand_Kind() {}
 
 func (*Command_UpdateRegistry) isCommand_Kind() {}
 
@@ -3012,6 +3028,59 @@ func (x *QuarantinePartition) GetProtectedThroughId() uint64 {
 	return 0
 }
 
+// DiscardQuarantined deletes a quarantined copy. It has no effect unless the copy is from operation_id.
+type DiscardQuarantined struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	OperationId   uint64                 `protobuf:"varint,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardQuarantined) Reset() {
+	*x = DiscardQuarantined{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardQuarantined) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardQuarantined) ProtoMessage() {}
+
+func (x *DiscardQuarantined) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardQuarantined.ProtoReflect.Descriptor instead.
+func (*DiscardQuarantined) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DiscardQuarantined) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *DiscardQuarantined) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
+}
+
 // ForgetNames deletes the oldest records of partitions that the group does not hold.
 type ForgetNames struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3026,7 +3095,7 @@ type ForgetNames struct {
 
 func (x *ForgetNames) Reset() {
 	*x = ForgetNames{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[30]
+	mi := &file_clusterpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3107,7 @@ func (x *ForgetNames) String() string {
 func (*ForgetNames) ProtoMessage() {}
 
 func (x *ForgetNames) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[30]
+	mi := &file_clusterpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3120,7 @@ func (x *ForgetNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetNames.ProtoReflect.Descriptor instead.
 func (*ForgetNames) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForgetNames) GetEndedThroughId() uint64 {
@@ -3186,7 +3255,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xe2\x0e\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xbf\x0f\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3213,7 +3282,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\rchange_member\x18\x1f \x01(\v2\".bulkmover.cluster.v1.ChangeMemberH\x00R\fchangeMember\x12k\n" +
 	"\x19apply_directory_ownership\x18( \x01(\v2-.bulkmover.cluster.v1.ApplyDirectoryOwnershipH\x00R\x17applyDirectoryOwnership\x12F\n" +
 	"\fforget_names\x18) \x01(\v2!.bulkmover.cluster.v1.ForgetNamesH\x00R\vforgetNames\x12^\n" +
-	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartition\x12F\n" +
+	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartition\x12[\n" +
+	"\x13discard_quarantined\x18Z \x01(\v2(.bulkmover.cluster.v1.DiscardQuarantinedH\x00R\x12discardQuarantined\x12F\n" +
 	"\x0fupdate_registry\x18+ \x01(\v2\x1b.bulkmover.v1.GroupRegistryH\x00R\x0eupdateRegistry\x12Y\n" +
 	"\x13set_cluster_version\x18< \x01(\v2'.bulkmover.cluster.v1.SetClusterVersionH\x00R\x11setClusterVersionB\x06\n" +
 	"\x04kind\"-\n" +
@@ -3343,7 +3413,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x05owner\x12\x1f\n" +
 	"\vowner_epoch\x18\x04 \x01(\x04R\n" +
 	"ownerEpoch\x120\n" +
-	"\x14protected_through_id\x18\x05 \x01(\x04R\x12protectedThroughId\"u\n" +
+	"\x14protected_through_id\x18\x05 \x01(\x04R\x12protectedThroughId\"U\n" +
+	"\x12DiscardQuarantined\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12!\n" +
+	"\foperation_id\x18\x02 \x01(\x04R\voperationId\"u\n" +
 	"\vForgetNames\x12(\n" +
 	"\x10ended_through_id\x18\x01 \x01(\x04R\x0eendedThroughId\x12\x1d\n" +
 	"\n" +
@@ -3364,7 +3437,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -3399,40 +3472,41 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*ChangeMember)(nil),            // 30: bulkmover.cluster.v1.ChangeMember
 	(*ApplyDirectoryOwnership)(nil), // 31: bulkmover.cluster.v1.ApplyDirectoryOwnership
 	(*QuarantinePartition)(nil),     // 32: bulkmover.cluster.v1.QuarantinePartition
-	(*ForgetNames)(nil),             // 33: bulkmover.cluster.v1.ForgetNames
-	nil,                             // 34: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                             // 35: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                             // 36: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                             // 37: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	nil,                             // 38: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	(*LogPosition)(nil),             // 39: bulkmover.cluster.v1.LogPosition
-	(*messagepb.GroupRegistry)(nil), // 40: bulkmover.v1.GroupRegistry
-	(*messagepb.NodeAddress)(nil),   // 41: bulkmover.v1.NodeAddress
-	(*Summary)(nil),                 // 42: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil),   // 43: bulkmover.v1.MoveOptions
-	(*Write)(nil),                   // 44: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                // 45: bulkmover.cluster.v1.Transfer
+	(*DiscardQuarantined)(nil),      // 33: bulkmover.cluster.v1.DiscardQuarantined
+	(*ForgetNames)(nil),             // 34: bulkmover.cluster.v1.ForgetNames
+	nil,                             // 35: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                             // 36: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                             // 37: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                             // 38: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	nil,                             // 39: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	(*LogPosition)(nil),             // 40: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil), // 41: bulkmover.v1.GroupRegistry
+	(*messagepb.NodeAddress)(nil),   // 42: bulkmover.v1.NodeAddress
+	(*Summary)(nil),                 // 43: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil),   // 44: bulkmover.v1.MoveOptions
+	(*Write)(nil),                   // 45: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),                // 46: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	34, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	35, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	36, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	39, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
-	40, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
-	41, // 6: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	35, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	36, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	37, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	40, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
+	41, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
+	42, // 6: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 7: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 8: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 9: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	5,  // 10: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	42, // 11: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	43, // 11: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
 	5,  // 12: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	43, // 13: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	44, // 13: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 14: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 15: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	42, // 16: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	42, // 17: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	44, // 18: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	43, // 16: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	43, // 17: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	45, // 18: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
 	13, // 19: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
 	14, // 20: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
 	15, // 21: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
@@ -3453,29 +3527,30 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	29, // 36: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
 	30, // 37: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
 	31, // 38: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
-	33, // 39: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	34, // 39: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
 	32, // 40: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	40, // 41: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
-	12, // 42: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
-	42, // 43: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	42, // 44: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 45: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 46: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	45, // 47: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	42, // 48: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	41, // 49: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 50: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	37, // 51: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	38, // 52: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	5,  // 53: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 54: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 55: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 56: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	33, // 41: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
+	41, // 42: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	12, // 43: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
+	43, // 44: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	43, // 45: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 46: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 47: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	46, // 48: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	43, // 49: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	42, // 50: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 51: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	38, // 52: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	39, // 53: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	5,  // 54: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 55: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 56: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 57: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3508,6 +3583,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_ApplyDirectoryOwnership)(nil),
 		(*Command_ForgetNames)(nil),
 		(*Command_QuarantinePartition)(nil),
+		(*Command_DiscardQuarantined)(nil),
 		(*Command_UpdateRegistry)(nil),
 		(*Command_SetClusterVersion)(nil),
 	}
@@ -3517,7 +3593,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

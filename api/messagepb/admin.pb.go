@@ -2814,6 +2814,67 @@ func (x *AddGroupRequest) GetNodes() []*NodeAddress {
 	return nil
 }
 
+type DiscardCopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DiscardCopyRequest) Reset() {
+	*x = DiscardCopyRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardCopyRequest) ProtoMessage() {}
+
+func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardCopyRequest.ProtoReflect.Descriptor instead.
+func (*DiscardCopyRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *DiscardCopyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DiscardCopyRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *DiscardCopyRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type SetGroupDrainingRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2826,7 +2887,7 @@ type SetGroupDrainingRequest struct {
 
 func (x *SetGroupDrainingRequest) Reset() {
 	*x = SetGroupDrainingRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2899,7 @@ func (x *SetGroupDrainingRequest) String() string {
 func (*SetGroupDrainingRequest) ProtoMessage() {}
 
 func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2912,7 @@ func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetGroupDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetGroupDrainingRequest) GetGroup() uint64 {
@@ -2891,7 +2952,7 @@ type AcceptRestoreRequest struct {
 
 func (x *AcceptRestoreRequest) Reset() {
 	*x = AcceptRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2964,7 @@ func (x *AcceptRestoreRequest) String() string {
 func (*AcceptRestoreRequest) ProtoMessage() {}
 
 func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +2977,7 @@ func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcceptRestoreRequest) GetGroup() uint64 {
@@ -2958,7 +3019,7 @@ type RebuildGroupRequest struct {
 
 func (x *RebuildGroupRequest) Reset() {
 	*x = RebuildGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3031,7 @@ func (x *RebuildGroupRequest) String() string {
 func (*RebuildGroupRequest) ProtoMessage() {}
 
 func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3044,7 @@ func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildGroupRequest.ProtoReflect.Descriptor instead.
 func (*RebuildGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RebuildGroupRequest) GetGroup() uint64 {
@@ -3013,7 +3074,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3086,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3099,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -3079,7 +3140,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3152,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3165,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -3155,7 +3216,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3228,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3241,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -3219,7 +3280,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3292,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3305,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -3286,7 +3347,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3359,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3398,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3410,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3447,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3459,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3517,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3529,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3852,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"R\n" +
 	"\x0fAddGroupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"t\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"g\n" +
+	"\x12DiscardCopyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"t\n" +
 	"\x17SetGroupDrainingRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12'\n" +
@@ -3839,7 +3904,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12MOVE_STATE_ABORTED\x10\b2\x84\x01\n" +
 	"\tDirectory\x12:\n" +
 	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12;\n" +
-	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xc2\f\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\x88\r\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12Q\n" +
 	"\x11GetSequenceNumber\x12\x13.bulkmover.v1.Empty\x1a'.bulkmover.v1.GetSequenceNumberResponse\x12^\n" +
@@ -3847,7 +3912,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fCreatePartition\x12$.bulkmover.v1.CreatePartitionRequest\x1a\x17.bulkmover.v1.Partition\x12G\n" +
 	"\fGetPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x17.bulkmover.v1.Partition\x12[\n" +
 	"\x0eListPartitions\x12#.bulkmover.v1.ListPartitionsRequest\x1a$.bulkmover.v1.ListPartitionsResponse\x12D\n" +
-	"\rDropPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x13.bulkmover.v1.Empty\x12M\n" +
+	"\rDropPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
+	"\vDiscardCopy\x12 .bulkmover.v1.DiscardCopyRequest\x1a\x13.bulkmover.v1.Empty\x12M\n" +
 	"\x0fVerifyPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x1a.bulkmover.v1.Verification\x12?\n" +
 	"\tStartMove\x12\x1e.bulkmover.v1.StartMoveRequest\x1a\x12.bulkmover.v1.Move\x128\n" +
 	"\aGetMove\x12\x19.bulkmover.v1.MoveRequest\x1a\x12.bulkmover.v1.Move\x12L\n" +
@@ -3879,7 +3945,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                         // 1: bulkmover.v1.Empty
@@ -3913,21 +3979,22 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*UpdateMoveRequest)(nil),             // 29: bulkmover.v1.UpdateMoveRequest
 	(*NodeAddress)(nil),                   // 30: bulkmover.v1.NodeAddress
 	(*AddGroupRequest)(nil),               // 31: bulkmover.v1.AddGroupRequest
-	(*SetGroupDrainingRequest)(nil),       // 32: bulkmover.v1.SetGroupDrainingRequest
-	(*AcceptRestoreRequest)(nil),          // 33: bulkmover.v1.AcceptRestoreRequest
-	(*RebuildGroupRequest)(nil),           // 34: bulkmover.v1.RebuildGroupRequest
-	(*RemoveGroupRequest)(nil),            // 35: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),            // 36: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),             // 37: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),         // 38: bulkmover.v1.TransferLeaderRequest
-	nil,                                   // 39: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	nil,                                   // 40: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 41: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 42: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 43: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 44: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 45: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                         // 46: bulkmover.v1.Route
+	(*DiscardCopyRequest)(nil),            // 32: bulkmover.v1.DiscardCopyRequest
+	(*SetGroupDrainingRequest)(nil),       // 33: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),          // 34: bulkmover.v1.AcceptRestoreRequest
+	(*RebuildGroupRequest)(nil),           // 35: bulkmover.v1.RebuildGroupRequest
+	(*RemoveGroupRequest)(nil),            // 36: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),            // 37: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),             // 38: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),         // 39: bulkmover.v1.TransferLeaderRequest
+	nil,                                   // 40: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 41: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 42: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 43: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 44: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 45: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 46: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                         // 47: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	10, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -3938,25 +4005,25 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	15, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
 	16, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
 	11, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
-	39, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	40, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	40, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	41, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
 	12, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
 	30, // 11: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	42, // 12: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	43, // 12: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
 	14, // 13: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
 	15, // 14: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
 	16, // 15: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	44, // 16: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	45, // 16: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
 	0,  // 17: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	45, // 18: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	46, // 18: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
 	22, // 19: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
 	23, // 20: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
 	22, // 21: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
 	24, // 22: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
 	30, // 23: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
 	30, // 24: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	41, // 25: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	43, // 26: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	42, // 25: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	44, // 26: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
 	30, // 27: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
 	3,  // 28: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
 	1,  // 29: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
@@ -3967,45 +4034,47 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	18, // 34: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
 	19, // 35: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
 	18, // 36: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	18, // 37: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	25, // 38: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	26, // 39: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	27, // 40: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	29, // 41: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	26, // 42: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	31, // 43: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	32, // 44: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	35, // 45: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	33, // 46: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	34, // 47: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	36, // 48: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	37, // 49: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	38, // 50: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	46, // 51: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	46, // 52: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	5,  // 53: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	2,  // 54: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	8,  // 55: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	16, // 56: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	16, // 57: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	20, // 58: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 59: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	21, // 60: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	24, // 61: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	24, // 62: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	28, // 63: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	24, // 64: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	24, // 65: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	10, // 66: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 67: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 68: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	10, // 69: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	10, // 70: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 71: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 72: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 73: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	51, // [51:74] is the sub-list for method output_type
-	28, // [28:51] is the sub-list for method input_type
+	32, // 37: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	18, // 38: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	25, // 39: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	26, // 40: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	27, // 41: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	29, // 42: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	26, // 43: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	31, // 44: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	33, // 45: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	36, // 46: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	34, // 47: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	35, // 48: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	37, // 49: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	38, // 50: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	39, // 51: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	47, // 52: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	47, // 53: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	5,  // 54: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	2,  // 55: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	8,  // 56: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	16, // 57: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	16, // 58: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	20, // 59: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 60: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	1,  // 61: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	21, // 62: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	24, // 63: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	24, // 64: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	28, // 65: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	24, // 66: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	24, // 67: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	10, // 68: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 69: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 70: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	10, // 71: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	10, // 72: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 73: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 74: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 75: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	52, // [52:76] is the sub-list for method output_type
+	28, // [28:52] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -4024,7 +4093,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

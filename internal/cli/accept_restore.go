@@ -79,10 +79,11 @@ func (in *invocation) printRestoredGroup(group *bulkmoverpb.GroupStatus) error {
 	return in.printResult(view, func(table *textTable) {
 		writeNodeTable(table, group)
 		for _, name := range names {
-			table.addRow(fmt.Sprintf("Group %d keeps a quarantined copy of partition %q, which was dropped or moved away.", group.Id, name))
+			table.addLine("Group %d keeps a quarantined copy of partition %q, which was dropped or moved away.", group.Id, name)
 		}
 		if len(names) > 0 {
-			table.addRow("Save each copy that you need with 'bulkmover node export', before its name is used in this group again.")
+			table.addLine("'bulkmover node export' saves a copy. 'bulkmover partition discard-copy' deletes it, and so does " +
+				"a creation, drop or move of its name in this group.")
 		}
 	})
 }

@@ -66,6 +66,7 @@ func newPartitionCommand() *cobra.Command {
 			Args:    requireArguments("NAME"),
 		}, runPartitionShow),
 		newPartitionDropCommand(),
+		newPartitionDiscardCopyCommand(),
 		newClientCommand(&cobra.Command{
 			Use:     "verify NAME",
 			Short:   "Rescan every replica at one version and compare the digests",

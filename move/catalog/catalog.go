@@ -156,6 +156,8 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 	case *clusterpb.Command_QuarantinePartition:
 		c.quarantinePartition(kind.QuarantinePartition)
 		return Effect{}, nil
+	case *clusterpb.Command_DiscardQuarantined:
+		return c.discardQuarantined(kind.DiscardQuarantined), nil
 	case *clusterpb.Command_UpdateRegistry:
 		c.updateRegistry(kind.UpdateRegistry)
 		return Effect{}, nil

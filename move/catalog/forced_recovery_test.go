@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -90,4 +91,19 @@ func TestRecoveryQuarantinesEveryCopyThatCanBeComplete(t *testing.T) {
 		t.Errorf("the inventory is {%v} at restore count %d; expected only the stores of %q, in quarantine, at 1",
 			inventory, c.GetRestoreCount(), expectedNames)
 	}
+	for _, applied := range []*command{
+		newCreate("served", 21), newBegin("arriving", 22, 0),
+		newDiscardQuarantined("owned", 1), newDiscardQuarantined("moving", 3), newDiscardQuarantined("served", 21), newDiscardQuarantined("arriving", 22),
+	} {
+		if _, err := c.applyChecked(applied); err != nil {
+			t.Fatalf("command %v: %v", applied, err)
+		}
+	}
+	if ids, expectedIDs := slices.Sorted(maps.Keys(c.GetLastIndexes())), []uint64{2, 4, 5, 21, 22}; !slices.Equal(ids, expectedIDs) {
+		t.Errorf("the stores after the discards are %v; expected %v", ids, expectedIDs)
+	}
+}
+
+func newDiscardQuarantined(name string, id uint64) *command {
+	return &command{Kind: &clusterpb.Command_DiscardQuarantined{DiscardQuarantined: &clusterpb.DiscardQuarantined{Partition: name, OperationId: id}}}
 }

@@ -34,6 +34,17 @@ func (c *Catalog) quarantineStore(command *clusterpb.QuarantinePartition) {
 	}
 }
 
+func (c *Catalog) discardQuarantined(command *clusterpb.DiscardQuarantined) Effect {
+	record := c.getIncoming(command.GetPartition(), command.GetOperationId())
+	if !record.GetIncoming().GetIsQuarantined() {
+		return Effect{}
+	}
+	c.state.Partitions[command.Partition] = &clusterpb.PartitionRecord{
+		Epoch: GetRedirectEpoch(record), Redirect: record.Redirect, HighestId: record.HighestId, RevokedMoveId: record.RevokedMoveId,
+	}
+	return Effect{RemovedStoreID: c.selectIfUnused(record.StoreId)}
+}
+
 // isProtectedFrom reports whether record has a quarantined copy that the move with id must leave in place.
 func isProtectedFrom(record *clusterpb.PartitionRecord, id uint64) bool {
 	return record.GetIncoming().GetIsQuarantined() && id <= record.Incoming.ProtectedThroughId

@@ -7,6 +7,6 @@ import "github.com/porchester-graph/bulkmover/api/clusterpb"
 func (s *session) getClusterVersion() uint32 { return s.Store.GetClusterVersion() }
 
 // checkClusterVersion returns a final refusal that names feature unless the cluster has requiredVersion.
-func (s *session) checkClusterVersion(requiredVersion uint32, feature string) error { //nolint:unused // For gated features.
+func (s *session) checkClusterVersion(requiredVersion uint32, feature string) error {
 	return clusterpb.CheckClusterVersion(s.getClusterVersion(), requiredVersion, feature)
 }

@@ -132,7 +132,8 @@ func (s *session) addForcedRecoveryConflicts(statuses []*bulkmoverpb.GroupStatus
 		}
 		if count := status.Inventory.GetQuarantinedCount(); count > 0 {
 			conflicts = append(conflicts, fmt.Sprintf("Group %d has stopped serving %d of its partitions, which another group "+
-				"owns too or which were dropped; 'bulkmover node export' lists and saves its copies.", status.Id, count))
+				"owns or which were dropped: %q. 'bulkmover node export' saves a copy, and 'bulkmover partition discard-copy' deletes it.",
+				status.Id, count, status.Inventory.QuarantinedPartitions))
 		}
 		for _, id := range slices.Sorted(maps.Keys(keptCopies)) {
 			if s.trackers[id].destination.id == status.Id {

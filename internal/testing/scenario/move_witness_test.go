@@ -44,6 +44,7 @@ func TestOtherGroupOfAMoveExposesARollbackThatTheControlGroupMissed(t *testing.T
 			c.waitUntilFenced("a disk of the group is old", nodeIDs...)
 			if group == sourceGroup {
 				c.acceptSourceRestore()
+				c.runCommand("partition discard-copy %s --group %d --yes", moved.partition, sourceGroup)
 				c.waitForCleanUp(sourceGroup, 0)
 				moved.checkRecords(destinationGroup)
 			}

@@ -254,6 +254,7 @@ func TestRestoredGroupIsFencedUntilAccepted(t *testing.T) {
 	accepted.Wait()
 	c.requireSilence(moved.partition, nodes...)
 	resident.checkRecords(sourceGroup)
+	c.runCommand("partition discard-copy %s --group %d --yes", moved.partition, sourceGroup)
 	c.waitForCleanUp(sourceGroup, 1)
 
 	// The group is an ordinary one again.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 var restoreSeedCount = flag.Uint64("restore-seeds", 2, "the number of seeds of TestSequenceOfRestoresMixesNoHistories")
@@ -126,6 +128,15 @@ func (s *restoreSequence) restoreBackup() {
 	}
 }
 
+// discardQuarantinedCopies deletes the copies of the moved partitions that the restored disks had.
+func (s *restoreSequence) discardQuarantinedCopies() {
+	status, err := s.admin.AcceptRestore(s.newContext(), &bulkmoverpb.AcceptRestoreRequest{Group: sourceGroup})
+	s.requireNoError(err)
+	for _, name := range status.Inventory.GetQuarantinedPartitions() {
+		s.runCommand("partition discard-copy %s --group %d --yes", name, sourceGroup)
+	}
+}
+
 func TestSequenceOfRestoresMixesNoHistories(t *testing.T) {
 	t.Parallel()
 	for seed := range *restoreSeedCount {
@@ -153,6 +164,7 @@ func TestSequenceOfRestoresMixesNoHistories(t *testing.T) {
 				s.checkReplicas("resident", sourceGroup)
 				s.checkValuesOnEachLeader()
 				moved.checkRecords(destinationGroup)
+				s.discardQuarantinedCopies()
 				s.waitForCleanUp(sourceGroup, 1)
 			}
 		})
