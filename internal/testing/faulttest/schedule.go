@@ -22,6 +22,7 @@ const (
 	scopeNodeData
 	// The other scopes are whole groups, which have no other fault meanwhile.
 	scopeGroup
+	// scopeControlGroup also keeps the data groups free of faults: only they can tell an empty control group from a new one.
 	scopeControlGroup
 	scopeDataGroup
 	scopeDataAndControlGroups
@@ -127,19 +128,21 @@ func (r *run) claimScope(random *rand.Rand, scope faultScope, group uint64) (f *
 	case scope == scopeNode || scope == scopeNodeData:
 		f.node, release = r.nodes.claim(random, group, scope == scopeNodeData)
 		return f, release
-	case scope == scopeCluster:
+	case scope == scopeCluster || scope == scopeControlGroup:
+		groups = nil
 		for other := range uint64(1 + dataGroupCount) {
 			groups = append(groups, other)
 		}
-	case scope == scopeControlGroup:
-		groups = []uint64{controlGroup}
 	case scope != scopeGroup && group == controlGroup:
 		return f, nil
 	case scope == scopeDataAndControlGroups:
 		groups = append(groups, controlGroup)
 	}
 	if f.members, release = r.claimGroups(groups); release != nil {
-		f.node = r.nodes.listMembers(func(node localcluster.Node) bool { return node.Group == groups[0] })[0]
+		firstGroup := r.nodes.listMembers(func(node localcluster.Node) bool { return node.Group == groups[0] })
+		if f.node = firstGroup[0]; scope == scopeControlGroup {
+			f.members = firstGroup
+		}
 	}
 	return f, release
 }
