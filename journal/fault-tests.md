@@ -24,6 +24,9 @@ move's groups, and the leader more often than a follower. Most outages last up t
 | Outage | `kill -9` of a node or a whole group, SIGTERM, SIGSTOP, one-way and two-way network partitions, slow, stalled, nearly full and full disks, failed log and staging syncs, leader transfer | One for each node, so a group can lose its quorum |
 | Loss | Wiped disk, node replacement, corrupt, truncated or deleted staged files and store files | One node of a group, until it is ready. Its peers can have outages. |
 | Old log | An earlier copy of the disk; corrupt, truncated or deleted log files | The same, but its peers have no fault from its start until it is ready; see [old-disks.md](old-disks.md) |
+| Reboot | The sync marker of a node is deleted, alone or with an earlier copy of its disk | As a loss, because the node cannot prove its log |
+| Missing volume | A node starts on an empty directory, and later on its own again | As an old log |
+| Whole groups | [Reboots, earlier copies and missing volumes](#reboots-copies-and-missing-volumes) | Those groups have no other fault meanwhile |
 
 Files are damaged under a running node or one that is down, and a third of the restarts after a loss are interrupted by a kill.
 A network or disk fault counts only if the node reports that it took effect. A run ends once the moves have completed and every kind
@@ -46,6 +49,26 @@ of fault, trigger and action has fired.
 It does not check the 2 s write gap or latency, since faults overlap; `internal/testing/scenario` and `bench` do. `kill -9` keeps the page
 cache, so power loss is left to the tests on a crashable file system. The control group's store files are not damaged, because nothing
 rescans them. A seed fixes the draws, but not the interleaving of processes.
+
+### Reboots, copies and missing volumes
+
+Runs without these faults missed bugs that lose data, which directed scripts then found. A reboot applies to one group or to every node. Copies of one instant replace the directories of a
+data group, with and without a reboot, or those of a data group and the control group across a reboot. A data group or the control group starts without its volumes.
+
+Accepting a restore would need a model of the writes that it may lose. Instead the nodes run on the substitutes for 3 to 8 s, their directories return, and every check stays as it is.
+One is added: no node of a data group may become ready on its substitute. A copy is restored only once it lacks 30 versions of a partition, and a reboot counts only if it deleted a marker.
+
+| Code | Seed | Result |
+| --- | --- | --- |
+| Before nodes recognized copied files | 1 | Caught: with copies of a data group and the control group, a version went back from 563 to 531. |
+| Before `group rebuild`, with only this fault | 5 | Caught at its first injection: a group formed from empty directories, and was ready. |
+| The same, among all faults but the copies | 2 | **Not caught** in two injections. The cause was not traced; a group with a replaced node cannot form from its first peers. |
+| The first version of `group rebuild` | 11 | A new bug: an empty control group denied a partition 0.2 s after its election. See [group-rebuild.md](group-rebuild.md). |
+| After that fix | 16 | A new bug: an empty control group let a data group without its volumes form. |
+
+Two limits follow the documented promises. Only a running data group can tell an empty control group from a new one, so the data groups have no other fault meanwhile. And the control hosts
+reboot when their volumes return, because the empty group has replaced their markers. A machine that is reverted with its memory is not among the faults: the paused process would keep its port.
+`TestRunningGroupBelowTheControlRecordStopsServing` covers that.
 
 ## Bugs
 

@@ -187,3 +187,8 @@ and the test in deploymenttest/lost_quorum_test.go.
 | `TestExportContinuesPastAWriteToABlockDamagedInEveryReplica`, `TestOldDiskRejoinsWhileItsPeersWaitForItsBlock`, `TestReplicaThatAwaitsARepairSuppliesTheBlockThatStopsItsPeers` | The damage follows the write, which is a `Put` | The leader refuses a write that follows the damage. The replay of the log now stops the replicas at the same block, and the assertions are unchanged. |
 | `TestBlockDamagedInEveryReplicaIsRestoredFromTheSource`, `TestReplicasWithDifferentDamagedBlocksRestoreEachOther` | Only comments | Their writes no longer stop a leader, which refuses them until it has restored the block. |
 | `TestScrubResumesAfterPowerLoss` | Subtracts the record check's bytes from both passes | Its limit on the tables is unchanged. `TestRecordCheckResumesAfterPowerLoss` has one for the records. |
+
+## Parallel test packages
+
+No assertion or limit changed; see [parallel-tests.md](parallel-tests.md). The two tests of a slow leader ran before the other scenarios, and now run after all tests that hold a slot.
+The scenarios keep their files on tmpfs, except in the step that limits the write gap. Eight tests of `pacing`, which use a virtual clock, are parallel. `TestMovesUnderRandomFaults` must fire ten more kinds of fault.
