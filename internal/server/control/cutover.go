@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // waitUntilReady waits briefly for a running move to pass checkReady. A move that was ready reports
@@ -12,7 +13,7 @@ import (
 func (s *session) waitUntilReady(ctx context.Context, id uint64) {
 	s.waitUntil(ctx, stateChangeTimeout, func() bool {
 		record := s.moves[id]
-		return !isRunning(record) || record.Move.Options.Paused || s.checkReady(record) == nil
+		return !ownership.IsRunning(record) || record.Move.Options.Paused || s.checkReady(record) == nil
 	})
 }
 
@@ -21,7 +22,7 @@ func (s *session) waitUntilReady(ctx context.Context, id uint64) {
 func (s *session) checkReady(record *clusterpb.MoveRecord) error {
 	move := s.buildMove(record)
 	switch state := move.Progress.State; {
-	case hasEnded(record):
+	case ownership.HasEnded(record):
 		return nil
 	case move.Options.Paused:
 		return bulkmoverpb.NewInvalid(

@@ -307,7 +307,7 @@ func (s *session) proposeCreation(entry *clusterpb.DirectoryEntry, owner *group)
 		return nil
 	}
 	// DiscardIncoming is never rejected. It fences the ID, after which the creation succeeds only as a repetition.
-	fence := newDiscardCommand(entry.Name, entry.OperationId)
+	fence := ownership.NewDiscardCommand(entry.Name, entry.OperationId)
 	if s.proposeUntilAnswered(entry, owner, fence) == nil && s.proposeUntilAnswered(entry, owner, creation) == nil {
 		return nil
 	}

@@ -212,7 +212,7 @@ func (s *session) countBlockedSuspensions(groupID uint64) (count int) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for id, tracker := range s.trackers {
-		if record := s.moves[id]; isRunning(record) && record.IsSuspended && tracker.source.id == groupID &&
+		if record := s.moves[id]; ownership.IsRunning(record) && record.IsSuspended && tracker.source.id == groupID &&
 			!tracker.destination.getLatestPoll().isAnswered {
 			count++
 		}

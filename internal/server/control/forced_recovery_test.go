@@ -261,7 +261,7 @@ func TestOldControlRecordsChangeNothing(t *testing.T) {
 func TestCatalogForgetsOldNames(t *testing.T) {
 	c := startRestorableCluster(t)
 	for index := range maxAbsentNames + 1 {
-		c.applyCommand(1, newDiscardCommand(fmt.Sprint(index), 1))
+		c.applyCommand(1, ownership.NewDiscardCommand(fmt.Sprint(index), 1))
 	}
 	waitUntil(t, "the names are forgotten", func() bool {
 		return mustCall(c, (*Service).GetStatus, nil).Groups[1].Inventory.GetAbsentNameCount() == maxAbsentNames/2

@@ -33,7 +33,7 @@ func (a *orderedAction) removeGroup(
 	// The source of a move that has just completed releases its copy without any request.
 	a.waitUntil(ctx, callTimeout, func() bool {
 		moves := a.listMovesOfGroup(id)
-		return len(moves) == 0 || !isSourceRetained(moves[0]) || moves[0].Move.Options.KeepSourceMs > 0 ||
+		return len(moves) == 0 || !ownership.IsSourceRetained(moves[0]) || moves[0].Move.Options.KeepSourceMs > 0 ||
 			a.outages.includes(id)
 	})
 	if err := a.checkAbortsDelivered(ctx, id); err != nil {
@@ -117,7 +117,7 @@ func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs
 	}
 	for _, record := range records {
 		move := record.Move
-		if !hasEnded(record) || record.IsAbortPending && !s.isDroppedSince(move) {
+		if !ownership.HasEnded(record) || record.IsAbortPending && !s.isDroppedSince(move) {
 			continue
 		}
 		if !s.isDroppedSince(move) {
@@ -128,7 +128,7 @@ func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs
 				"move %[2]d may have left the only copy of partition %[1]q, whose owner does not answer: %[3]s",
 				move.Partition, move.Id, getMessage(err))
 		}
-		if move.DestinationGroup == id && isSourceRetained(record) {
+		if move.DestinationGroup == id && ownership.IsSourceRetained(record) {
 			// The partition has left the destination since, which can no longer tell the source that.
 			if err := s.releaseSource(ctx, move); err != nil {
 				return nil, err
@@ -212,7 +212,7 @@ func (s *session) checkOwnsNothing(id uint64, force bool) error {
 func (s *session) newGroupInUseError(id uint64, record *clusterpb.MoveRecord) error {
 	move := record.Move
 	switch {
-	case !hasEnded(record):
+	case !ownership.HasEnded(record):
 		return bulkmoverpb.NewInvalid("group %d takes part in move %d; cancel the move or wait for it", id, move.Id)
 	case record.IsAbortPending:
 		return bulkmoverpb.NewInvalid(

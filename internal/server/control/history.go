@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 const maxHistorySamples = 900
@@ -22,7 +23,7 @@ func (s *session) sampleGroups(now time.Time) {
 	defer s.mutex.RUnlock()
 	incomingRates, outgoingRates := map[uint64]float64{}, map[uint64]float64{}
 	for id, tracker := range s.trackers {
-		if record := s.moves[id]; isRunning(record) && !s.outages.blocks(record.Move) {
+		if record := s.moves[id]; ownership.IsRunning(record) && !s.outages.blocks(record.Move) {
 			incomingRates[record.Move.DestinationGroup] += tracker.progress.GetRate()
 			outgoingRates[record.Move.SourceGroup] += tracker.progress.GetRate()
 		}

@@ -31,7 +31,7 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 	}
 	record := s.getGroupRecord(target)
 	if record.UnknownOperationId != 0 ||
-		hasReported(record, startID) && inventory.GetHighestOperationId() <= record.GetLastId() && !record.IsDeclaredLost {
+		ownership.HasReported(record, startID) && inventory.GetHighestOperationId() <= record.GetLastId() && !record.IsDeclaredLost {
 		return nil
 	}
 	otherControlNodes := s.findOtherControlGroup(inventory.GetRegistry())
@@ -57,7 +57,7 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 // resumeStartedMoves tracks each queued move that the source with inventory has already started. It requires mutex.
 func (s *session) resumeStartedMoves(changes *changeSet, inventory *bulkmoverpb.GroupInventory) {
 	for _, id := range inventory.GetOutgoingMoveIds() {
-		if record := s.moves[id]; isQueued(record) {
+		if record := s.moves[id]; ownership.IsQueued(record) {
 			markRunning(changes.editMove(record))
 		}
 	}
@@ -188,8 +188,4 @@ func (s *session) newForgetNames(target *group) *clusterpb.ForgetNames {
 		forget.OpenNames = append(forget.OpenNames, record.Move.Partition)
 	}
 	return forget
-}
-
-func newDiscardCommand(name string, moveID uint64) *clusterpb.Command {
-	return ownership.NewDiscardCommand(name, moveID)
 }

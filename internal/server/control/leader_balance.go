@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s *session) listLeaderPlacement() (groups []*bulkmoverpb.GroupStatus, isMo
 	}
 	isMoving = map[uint64]bool{}
 	for _, id := range s.openMoveIDs {
-		if record := s.moves[id]; isRunning(record) {
+		if record := s.moves[id]; ownership.IsRunning(record) {
 			isMoving[record.Move.SourceGroup], isMoving[record.Move.DestinationGroup] = true, true
 		}
 	}

@@ -109,7 +109,7 @@ func (s *session) pollMove(ctx context.Context, tracker *moveTracker, record *cl
 	if outgoing.Decision == catalog.Committed {
 		s.recorder.raiseCommittedIndex(tracker.source.id, response.AppliedIndex)
 	}
-	if !hasEnded(record) && progress.State != bulkmoverpb.MoveState_MOVE_STATE_COMPLETED &&
+	if !ownership.HasEnded(record) && progress.State != bulkmoverpb.MoveState_MOVE_STATE_COMPLETED &&
 		progress.State != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {
 		s.cacheProgress(tracker, record, progress)
 	}

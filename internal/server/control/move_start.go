@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 const maxRequestIDBytes = 512
@@ -84,7 +85,7 @@ func (a *orderedAction) createMove(
 		}
 		move.Progress.TotalBytes = partition.LogicalBytes
 		logicalBytes, keyCount := partition.LogicalBytes, partition.KeyCount
-		if reversed := a.moves[move.ReversesMoveId]; isSourceRetained(reversed) && (changed != nil || !request.DryRun) {
+		if reversed := a.moves[move.ReversesMoveId]; ownership.IsSourceRetained(reversed) && (changed != nil || !request.DryRun) {
 			// The destination still holds its copy, so only the growth since the cutover needs space.
 			logicalBytes, keyCount = logicalBytes-min(logicalBytes, reversed.Move.Progress.TotalBytes), 0
 		}
@@ -148,7 +149,7 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 	}
 	if open := s.moves[s.openMoveIDByPartition[entry.Name]]; open != nil {
 		activity := "moving"
-		if isQueued(open) {
+		if ownership.IsQueued(open) {
 			activity = "queued to move"
 		}
 		return nil, bulkmoverpb.NewInvalid("partition %q is already %s to group %d in move %d",
@@ -226,7 +227,7 @@ func (s *session) fillProjectedCores(
 // countQueuedMoves requires mutex.
 func (s *session) countQueuedMoves() (count int) {
 	for _, id := range s.openMoveIDs {
-		if isQueued(s.moves[id]) {
+		if ownership.IsQueued(s.moves[id]) {
 			count++
 		}
 	}
@@ -244,7 +245,7 @@ func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 	// copy.
 	hasExpired := uint64(max(time.Now().UnixMilli()-move.EndedUnixMs, 0)) >= move.Options.GetKeepSourceMs()
 	switch {
-	case !isCompleted(record):
+	case !ownership.IsCompleted(record):
 		return nil, bulkmoverpb.NewInvalid("move %d has not completed, so it cannot be reversed", id)
 	case s.entries[move.Partition].GetCompletedMoveId() != id:
 		return nil, bulkmoverpb.NewInvalid("move %d is not the latest completed move of partition %q",
@@ -252,7 +253,7 @@ func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 	case s.describeNewerKeptCopy(id) != "":
 		return nil, bulkmoverpb.NewInvalid("move %d cannot be reversed: %s", id, s.describeNewerKeptCopy(id))
 	case move.Options.KeepSourceMs == 0 ||
-		!isSourceRetained(record) && (hasExpired || s.checkDataGroup(move.SourceGroup) != nil):
+		!ownership.IsSourceRetained(record) && (hasExpired || s.checkDataGroup(move.SourceGroup) != nil):
 		return nil, bulkmoverpb.NewInvalid(
 			"group %d does not retain the source copy of move %d; start a new move to group %d",
 			move.SourceGroup, id, move.SourceGroup)

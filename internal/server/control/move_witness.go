@@ -84,7 +84,7 @@ func (s *session) fetchObservedIndexes(ctx context.Context, groupID uint64) (awa
 		} else if tracker.destination.id != groupID {
 			continue
 		}
-		if (isRunning(record) || record.IsAbortPending) &&
+		if (ownership.IsRunning(record) || record.IsAbortPending) &&
 			hasHistory(s.recorder.getProgress(groupID), getWitnessedHistory(record, groupID)) {
 			witnesses[record] = witness
 		}

@@ -76,7 +76,7 @@ func (s *session) waitForFirstProgress(ctx context.Context) {
 	if timeout := firstProgressTimeout - time.Since(s.loadTime); timeout > 0 {
 		s.waitUntil(ctx, timeout, func() bool {
 			for id, tracker := range s.trackers {
-				if isRunning(s.moves[id]) && tracker.progress == nil {
+				if ownership.IsRunning(s.moves[id]) && tracker.progress == nil {
 					return false
 				}
 			}
@@ -96,22 +96,22 @@ func (s *session) findMove(id uint64) (*clusterpb.MoveRecord, error) {
 // buildMove returns an immutable view of record with its polled progress. It requires mutex.
 func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 	tracker := s.trackers[record.Move.Id]
-	if hasEnded(record) && (tracker == nil || len(tracker.replicas) == 0 || record.IsAbortPending ||
+	if ownership.HasEnded(record) && (tracker == nil || len(tracker.replicas) == 0 || record.IsAbortPending ||
 		s.outages.includes(tracker.source.id)) {
 		return record.Move
 	}
 	move := proto.CloneOf(record.Move)
-	if hasEnded(record) {
+	if ownership.HasEnded(record) {
 		move.Progress.Replicas = tracker.replicas
 	} else if tracker != nil && tracker.progress != nil {
 		move.Progress = tracker.progress
 	} else {
-		move.Progress.CopiedBytesUnknown = isRunning(record) && !s.hasStartedInSession(record)
+		move.Progress.CopiedBytesUnknown = ownership.IsRunning(record) && !s.hasStartedInSession(record)
 		if move.Options.Paused {
 			move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
 		}
 	}
-	if outage := s.outages.describeMove(record.Move); outage != "" && !hasEnded(record) {
+	if outage := s.outages.describeMove(record.Move); outage != "" && !ownership.HasEnded(record) {
 		// The last report says how far the move got, but not what is happening now.
 		last := move.Progress
 		move.Progress = &bulkmoverpb.MoveProgress{
@@ -175,16 +175,16 @@ func (a *orderedAction) updateMove(
 
 func checkUpdate(record *clusterpb.MoveRecord, request *bulkmoverpb.UpdateMoveRequest) error {
 	switch {
-	case !hasEnded(record):
+	case !ownership.HasEnded(record):
 		return nil
-	case !isCompleted(record):
+	case !ownership.IsCompleted(record):
 		return bulkmoverpb.NewInvalid("move %d was aborted: %s", request.Id, record.Move.Progress.AbortReason)
 	case request.GetPaused() || request.GetHoldCutover() ||
 		request.MaxRate != nil && *request.MaxRate != record.Move.Options.MaxRate:
 		// An update that let the move complete is allowed, since a client repeats it after an unknown outcome.
 		return bulkmoverpb.NewInvalid("move %d has completed; only the retention of its source copy can change",
 			request.Id)
-	case request.GetKeepSourceMs() > 0 && !isSourceRetained(record):
+	case request.GetKeepSourceMs() > 0 && !ownership.IsSourceRetained(record):
 		return newSourceReleasedError(record.Move)
 	}
 	return nil
@@ -220,7 +220,7 @@ func (s *session) waitForUpdate(
 	s.waitUntil(ctx, callTimeout, func() bool {
 		tracker := s.trackers[id]
 		isDelivered = tracker == nil || tracker.sourceRevision >= revision ||
-			hasEnded(s.moves[id]) && request.KeepSourceMs == nil
+			ownership.HasEnded(s.moves[id]) && request.KeepSourceMs == nil
 		if !isDelivered {
 			outage = s.outages.describeGroup(tracker.source.id)
 		}
@@ -237,7 +237,7 @@ func (s *session) waitForUpdate(
 	if request.Paused != nil {
 		s.waitUntil(ctx, stateChangeTimeout, func() bool {
 			record := s.moves[id]
-			return !isRunning(record) || record.Move.Options.Paused ==
+			return !ownership.IsRunning(record) || record.Move.Options.Paused ==
 				(s.buildMove(record).Progress.State == bulkmoverpb.MoveState_MOVE_STATE_PAUSED)
 		})
 	}
@@ -259,11 +259,11 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 	err = current.runTransaction(func(changes *changeSet) error {
 		record, err := current.findMove(id)
 		switch {
-		case isQueued(record):
+		case ownership.IsQueued(record):
 			// The source can have started a move that old records show as queued.
 			err = current.checkRecordsConfirmed()
 			ownership.MarkAborted(changes.editMove(record), CancelReason, time.Now().UnixMilli())
-		case isRunning(record) && record.AbortReason == "":
+		case ownership.IsRunning(record) && record.AbortReason == "":
 			changes.editMove(record).AbortReason = CancelReason
 		}
 		return err
@@ -293,7 +293,7 @@ func (s *session) waitForCancellation(ctx context.Context, id uint64) error {
 	var outage string
 	s.waitUntil(ctx, callTimeout, func() bool {
 		record := s.moves[id]
-		isDecided = hasEnded(record) || record.AbortReason == ""
+		isDecided = ownership.HasEnded(record) || record.AbortReason == ""
 		if isDecided {
 			return true
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 const (
@@ -180,7 +181,7 @@ func (s *session) describeCopies(name string) (clauses string) {
 	defer s.mutex.RUnlock()
 	for _, id := range slices.Sorted(maps.Keys(s.trackers)) {
 		record := s.moves[id]
-		if record.Move.Partition != name || !hasEnded(record) {
+		if record.Move.Partition != name || !ownership.HasEnded(record) {
 			continue
 		}
 		holderID := record.Move.SourceGroup

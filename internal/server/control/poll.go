@@ -15,6 +15,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 const (
@@ -166,7 +167,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	startID, startTime, record := s.Store.GetUnprovenStartID(), time.Now(), s.getGroupRecord(target)
 	status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{
 		Control:              s.Store.GetJoinedMembers(),
-		ListsOwnedPartitions: target.id != controlGroupID && (!hasReported(record, startID) || !record.HasCheckedEntries),
+		ListsOwnedPartitions: target.id != controlGroupID && (!ownership.HasReported(record, startID) || !record.HasCheckedEntries),
 	})
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // selectAdmissibleMoves returns the queued moves that may start now. moves is in order of ID.
@@ -19,14 +20,14 @@ func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config, unavail
 		incomingCounts[move.DestinationGroup]++
 	}
 	for _, record := range moves {
-		if isRunning(record) && !unavailable.blocks(record.Move) {
+		if ownership.IsRunning(record) && !unavailable.blocks(record.Move) {
 			takeSlots(record.Move)
 		}
 	}
 	var admitted []*clusterpb.MoveRecord
 	for _, record := range moves {
 		move := record.Move
-		if isQueued(record) && !move.Options.Paused && !unavailable.blocks(move) &&
+		if ownership.IsQueued(record) && !move.Options.Paused && !unavailable.blocks(move) &&
 			runningCount < limits.MaxRunningMoves &&
 			outgoingCounts[move.SourceGroup] < limits.MaxOutgoingMoves &&
 			incomingCounts[move.DestinationGroup] < limits.MaxIncomingMoves {
@@ -72,7 +73,7 @@ func markRunning(record *clusterpb.MoveRecord) {
 func (s *session) evictEndedMoves(changes *changeSet) {
 	excessCount := len(s.endedMoveIDs) - s.MaxEndedMoves
 	for id, record := range changes.moves {
-		if hasEnded(record) && !hasEnded(s.moves[id]) {
+		if ownership.HasEnded(record) && !ownership.HasEnded(s.moves[id]) {
 			excessCount++
 		}
 	}
@@ -80,7 +81,7 @@ func (s *session) evictEndedMoves(changes *changeSet) {
 		if excessCount <= 0 {
 			return
 		}
-		if changes.moves[id] == nil && !needsTracker(s.moves[id]) {
+		if changes.moves[id] == nil && !ownership.NeedsTracker(s.moves[id]) {
 			changes.moves[id] = nil
 			excessCount--
 		}

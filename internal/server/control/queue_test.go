@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // hasFreeSlots reports whether the limits admit move next to running.
@@ -30,9 +31,9 @@ func hasFreeSlots(move *bulkmoverpb.Move, running []*clusterpb.MoveRecord, limit
 // FIFO order, and that no move waits beside a free slot.
 func admitAndCheck(t *testing.T, moves []*clusterpb.MoveRecord, limits Config) {
 	admitted := selectAdmissibleMoves(moves, limits, nil)
-	running := slices.DeleteFunc(slices.Clone(moves), isQueued)
+	running := slices.DeleteFunc(slices.Clone(moves), ownership.IsQueued)
 	for _, record := range moves {
-		isExpected := isQueued(record) && !record.Move.Options.Paused && hasFreeSlots(record.Move, running, limits)
+		isExpected := ownership.IsQueued(record) && !record.Move.Options.Paused && hasFreeSlots(record.Move, running, limits)
 		requireEqual(t, fmt.Sprintf("the admission of move %d", record.Move.Id),
 			slices.Contains(admitted, record), isExpected)
 		if isExpected {
@@ -74,7 +75,7 @@ func TestQueueProperties(t *testing.T) {
 			}
 			for len(moves) > 0 {
 				admitAndCheck(t, moves, limits)
-				index := slices.IndexFunc(moves, isRunning)
+				index := slices.IndexFunc(moves, ownership.IsRunning)
 				if index < 0 {
 					t.Fatalf("deadlock: %d moves are queued and none runs", len(moves))
 				}

@@ -119,7 +119,7 @@ func (c *changeSet) addActions(actions ownership.Actions) {
 
 func (r *reconciliation) logEndedMoves(changed []*clusterpb.MoveRecord) {
 	for _, record := range changed {
-		if move := record.Move; hasEnded(record) && (r.record == nil || isRunning(r.record)) {
+		if move := record.Move; ownership.HasEnded(record) && (r.record == nil || ownership.IsRunning(r.record)) {
 			r.Logger.Info("move ended", "move", move.Id, "partition", move.Partition, "state", move.Progress.State,
 				"cutover_ms", move.Progress.CutoverMs, "abort_reason", move.Progress.AbortReason)
 		}

@@ -1,6 +1,9 @@
 package control
 
-import "github.com/porchester-graph/bulkmover/api/clusterpb"
+import (
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
+)
 
 // getMoveSpec returns the move's record and the request that its source must hold; nil once the move needs no tracker.
 func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.MoveSpec) {
@@ -16,7 +19,7 @@ func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.Move
 // editMoveRecord persists edit, unless the move with id no longer needs a tracker.
 func (s *session) editMoveRecord(id uint64, edit func(*clusterpb.MoveRecord)) error {
 	return s.runTransaction(func(changes *changeSet) error {
-		if record := s.moves[id]; needsTracker(record) {
+		if record := s.moves[id]; ownership.NeedsTracker(record) {
 			edit(changes.editMove(record))
 		}
 		return nil

@@ -197,34 +197,3 @@ func (c *changeSet) decodeRecord(key, value []byte) error {
 	}
 	return nil
 }
-
-func getState(record *clusterpb.MoveRecord) bulkmoverpb.MoveState {
-	return record.GetMove().GetProgress().GetState()
-}
-
-func isQueued(record *clusterpb.MoveRecord) bool {
-	return getState(record) == bulkmoverpb.MoveState_MOVE_STATE_QUEUED
-}
-
-func isRunning(record *clusterpb.MoveRecord) bool {
-	return getState(record) == bulkmoverpb.MoveState_MOVE_STATE_COPYING
-}
-
-func isCompleted(record *clusterpb.MoveRecord) bool {
-	return getState(record) == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED
-}
-
-// hasEnded reports whether the move is completed or aborted. It is true for a nil record, since only
-// ended moves are evicted.
-func hasEnded(record *clusterpb.MoveRecord) bool {
-	return !isQueued(record) && !isRunning(record)
-}
-
-func isSourceRetained(record *clusterpb.MoveRecord) bool {
-	return isCompleted(record) && record.Move.Progress.SourceRetained
-}
-
-// needsTracker reports whether the source group may still change the move's record, or has yet to learn its end.
-func needsTracker(record *clusterpb.MoveRecord) bool {
-	return isRunning(record) || isSourceRetained(record) || record.GetIsAbortPending()
-}

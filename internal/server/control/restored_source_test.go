@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -60,7 +61,7 @@ func TestDelayedAbortThatTheSourceHasLostLosesNoPartition(t *testing.T) {
 	c.restoreGroup(1, func() {})
 	waitUntil(t, "the move continues", func() bool { return c.groups[1].isServing("p") })
 	c.commitAtSource(move)
-	c.applyCommand(2, newDiscardCommand("p", move.Id))
+	c.applyCommand(2, ownership.NewDiscardCommand("p", move.Id))
 	_, err := c.groups[2].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_Activate{
 		Activate: &clusterpb.Activate{MoveId: move.Id, Partition: "p"},
 	}})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // addForgottenGroup adds group 3 and runs prepare. It then stops that group, and restores every other disk from before.
@@ -59,7 +60,7 @@ func TestMoveOfAReturningGroupDoesNotReplaceAQuarantinedCopy(t *testing.T) {
 
 	begin := &clusterpb.BeginIncoming{MoveId: move.Id, Partition: "later"}
 	_, _ = c.groups[1].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}})
-	c.applyCommand(1, newDiscardCommand("later", move.Id))
+	c.applyCommand(1, ownership.NewDiscardCommand("later", move.Id))
 	requireEqual(t, "the store of the second partition", c.groups[1].getPartition("later").StoreId, storeID)
 	c.requireQuarantined("later", 1, 3)
 	route := mustCall(c, (*Service).Lookup, &bulkmoverpb.LookupRequest{Partition: "later"})
@@ -83,7 +84,7 @@ func TestAbortOfARolledBackMoveDoesNotDiscardAQuarantinedCopy(t *testing.T) {
 	c.resumeGroup(2)
 	c.waitForConflict(2, "stopped serving 1 of")
 
-	c.applyCommand(2, newDiscardCommand("p", move.Id))
+	c.applyCommand(2, ownership.NewDiscardCommand("p", move.Id))
 	c.requireQuarantined("p", 2, 1)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // session is the leader's memory from one load until the end of its term or its first failed write.
@@ -61,7 +62,7 @@ type session struct {
 	minSequenceNumbers map[string]uint64
 	// reservation is durable, and covers every sequence number that has been used.
 	reservation sequenceReservation
-	// trackers has an element for each move for which needsTracker holds.
+	// trackers has an element for each move for which ownership.NeedsTracker holds.
 	trackers map[uint64]*moveTracker
 	// intents has an element for each unfinished creation or drop, by operation ID.
 	intents map[uint64]*partitionIntent
@@ -257,7 +258,7 @@ func (s *session) applyMove(id uint64, record *clusterpb.MoveRecord) {
 	if previous := s.moves[id]; previous != nil {
 		delete(s.moves, id)
 		delete(s.moveIDByRequestID, previous.RequestId)
-		if hasEnded(previous) {
+		if ownership.HasEnded(previous) {
 			s.endedMoveIDs = slices.DeleteFunc(s.endedMoveIDs, func(other uint64) bool { return other == id })
 		} else {
 			s.openMoveIDs = removeSorted(s.openMoveIDs, id)
@@ -269,7 +270,7 @@ func (s *session) applyMove(id uint64, record *clusterpb.MoveRecord) {
 		if record.RequestId != "" {
 			s.moveIDByRequestID[record.RequestId] = id
 		}
-		if hasEnded(record) {
+		if ownership.HasEnded(record) {
 			index, _ := slices.BinarySearchFunc(s.endedMoveIDs, record.Move,
 				func(otherID uint64, move *bulkmoverpb.Move) int {
 					return cmp.Or(cmp.Compare(s.moves[otherID].Move.EndedUnixMs, move.EndedUnixMs),

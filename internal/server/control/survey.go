@@ -67,8 +67,8 @@ func (s *session) awaitsDirectory(status *bulkmoverpb.GroupStatus) bool {
 	return groupTable{s}.GetGroup(status.Id).AwaitsDirectory(ownership.NewInventory(status, hasCheckedLeader(status)))
 }
 
-// refreshClaims lists the partitions of each group whose latest poll differs from cache.
-func (s *session) refreshClaims(cache *claimCache) {
+// refreshClaims lists the partitions of each group whose latest poll differs from cache, and returns their IDs.
+func (s *session) refreshClaims(cache *claimCache) (listedIDs []uint64) {
 	polledVersions := map[uint64]ownershipVersion{}
 	s.mutex.RLock()
 	for id, target := range s.groups {
@@ -86,11 +86,13 @@ func (s *session) refreshClaims(cache *claimCache) {
 	maps.DeleteFunc(polledVersions, func(id uint64, version ownershipVersion) bool {
 		return version == cache.versions[id]
 	})
-	statuses := s.fetchInventories(s.ctx, slices.Collect(maps.Keys(polledVersions)))
+	listedIDs = slices.Sorted(maps.Keys(polledVersions))
+	statuses := s.fetchInventories(s.ctx, listedIDs)
 	for id, inventory := range newSurvey(statuses) {
 		cache.index.SetClaims(id, inventory.Claims)
 		cache.versions[id] = getOwnershipVersion(statuses[id])
 	}
+	return listedIDs
 }
 
 // fetchInventories returns, by ID, the status and the owned partitions of each of groupIDs that answers. The reads are linearizable.

@@ -49,7 +49,7 @@ func (s *session) updateTracker(id uint64, record *clusterpb.MoveRecord) {
 	if tracker != nil {
 		notify.Wake(tracker.wakeup)
 	}
-	if !needsTracker(record) {
+	if !ownership.NeedsTracker(record) {
 		delete(s.trackers, id)
 	} else if tracker == nil {
 		tracker = &moveTracker{
@@ -86,9 +86,9 @@ func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRe
 	defer s.mutex.RUnlock()
 	options := record.Move.Options
 	switch {
-	case hasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging):
+	case ownership.HasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging):
 		return maxMovePollInterval
-	case isRunning(record) && (options.Paused || options.HoldCutover || isEndDistant(tracker.progress)):
+	case ownership.IsRunning(record) && (options.Paused || options.HoldCutover || isEndDistant(tracker.progress)):
 		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval),
 			maxMovePollInterval)
 	}
@@ -106,7 +106,7 @@ func isEndDistant(progress *bulkmoverpb.MoveProgress) bool {
 func (s *session) getTrackedMove(id uint64) *clusterpb.MoveRecord {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if record := s.moves[id]; needsTracker(record) {
+	if record := s.moves[id]; ownership.NeedsTracker(record) {
 		return record
 	}
 	return nil

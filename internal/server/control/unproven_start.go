@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // After an unproven start, every disk of the control group can be an old copy, and any one data group can hold the only
@@ -28,26 +29,19 @@ func (s *session) listDataGroups(isSelected func(*group) bool) (ids []uint64) {
 	return ids
 }
 
-// hasReported reports whether the group of record has confirmed the records after startID, or has disproved them.
-func hasReported(record *clusterpb.GroupRecord, startID uint64) bool {
-	return record.ReportedStartId >= startID || record.UnknownOperationId != 0
-}
-
 // listUnreportedGroups returns the groups that the records wait for. It requires mutex.
 func (s *session) listUnreportedGroups() []uint64 {
 	startID := s.Store.GetUnprovenStartID()
-	return s.listDataGroups(func(target *group) bool { return !hasReported(target.record, startID) })
+	return s.listDataGroups(func(target *group) bool { return !ownership.HasReported(target.record, startID) })
 }
 
 // areRecordsConfirmed is false while the records are old, or can be. It requires mutex.
-func (s *session) areRecordsConfirmed() bool {
-	return s.oldRecordsProof == "" && len(s.listUnreportedGroups()) == 0
-}
+func (s *session) areRecordsConfirmed() bool { return s.getRecordsView().AreConfirmed() }
 
 // wereConfirmed reports whether any of the loaded groups has reported to an earlier session after startID.
 func wereConfirmed(groups map[uint64]*clusterpb.GroupRecord, startID uint64) bool {
 	for _, record := range groups {
-		if hasReported(record, startID) {
+		if ownership.HasReported(record, startID) {
 			return true
 		}
 	}
@@ -82,7 +76,7 @@ func (s *session) describeAwaitedReports(groupIDs []uint64) string {
 // logs. A majority's logs hold every operation that such a leader could report as acknowledged.
 func (s *session) compareWaitingLogs(target *group) error {
 	record, startID := s.getGroupRecord(target), s.Store.GetUnprovenStartID()
-	if hasReported(record, startID) {
+	if ownership.HasReported(record, startID) {
 		return nil
 	}
 	voters, reports, knownLogCount := listVoters(record), s.recorder.listAdmissionWaitReports(target.id), 0
@@ -94,7 +88,7 @@ func (s *session) compareWaitingLogs(target *group) error {
 	}
 	s.mutex.RLock()
 	// last_id covers a queued move, so only an inventory shows whether it has run.
-	hasQueuedMove := slices.ContainsFunc(s.listMovesOfGroup(target.id), isQueued)
+	hasQueuedMove := slices.ContainsFunc(s.listMovesOfGroup(target.id), ownership.IsQueued)
 	s.mutex.RUnlock()
 	if knownLogCount <= len(voters)/2 || hasQueuedMove {
 		return nil
