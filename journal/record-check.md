@@ -23,6 +23,13 @@ the state of its own snapshot, so a store under 64 MiB needs one step and writes
 A mismatch does not condemn the copy. It sets `pending_rescan_count`, so the copy stops serving and reports no read-back, and the existing rescan decides at one snapshot. A fault in
 the sums themselves therefore costs a scan, and not a full copy. The same counter discards the sums, because every event that replaces records without reading them raises it.
 
+## What an independent test found
+
+- **The check could follow a writer without end.** Each step took the next 64 MiB from the tables of that moment. Keys that were appended faster than the scan, at
+  any one position, kept it there, so a move's source kept its copy and no other store was scrubbed. The steps are now planned when the check begins, and a range that has grown is split
+  again only into half as many parts as its parent. A fixed plan alone would scan three days of slow appends at one snapshot.
+- **The end of a check was not durable.** After a restart, the next pass of an idle store had the same start index, resumed the stored sums, and skipped most records.
+
 ## Related cases
 
 | Case | Result |

@@ -57,6 +57,8 @@ type scrubState struct {
 	tables  []pebble.SSTableInfo
 	window  []byte
 	savedAt time.Time
+	// plannedSteps holds the steps of the running record check, in key order. The last has no end.
+	plannedSteps []plannedStep
 	// flushedAt is when the record check last made its progress durable.
 	flushedAt time.Time
 	// relistedCursor is the cursor at which a compaction last made the pass list its tables again.
@@ -131,7 +133,7 @@ func (s *Store) AdvanceScrub(ctx context.Context, minIndex uint64, options *Reco
 		return err
 	}
 	if isComplete {
-		s.scrub.tables = nil
+		s.scrub.tables, s.scrub.plannedSteps = nil, nil
 		return s.saveScrubProgress(
 			&ScrubProgress{FormatVersion: scrubFormatVersion, Completed: progress.Running, CompletedAt: time.Now()},
 		)

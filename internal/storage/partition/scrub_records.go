@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"bytes"
 	"context"
+	"math"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -48,11 +50,10 @@ func (s *Store) checkNextRecords(
 	if check.GetPassStartIndex() != pass.StartIndex {
 		check = nil
 	}
-	ranges, err := s.SplitRange(&clusterpb.KeyRange{Start: check.GetCheckedEnd()}, options.StepBytes, 1)
+	step, err := s.selectRecordCheckStep(check.GetCheckedEnd(), options.StepBytes)
 	if err != nil {
 		return false, err
 	}
-	step := ranges[0]
 	var view *View
 	if err := options.RunMutation(func() (err error) {
 		view, err = s.beginRecordCheckStep(pass, step, options.IsVolatile)
@@ -79,6 +80,38 @@ func (s *Store) checkNextRecords(
 			"digest", scanned.FormatDigest(), "expected_digest", view.state.Summary.FormatDigest())
 	}
 	return true, s.endRecordCheck(!isMatch, options)
+}
+
+// plannedStep is a key range that the record check has yet to scan. It begins where the previous one ends.
+type plannedStep struct {
+	end []byte
+	// maxPartCount is the number of steps into which the range may be split if it has grown.
+	maxPartCount int
+}
+
+// selectRecordCheckStep returns the step that begins at start. A range is split again only into half as many parts as
+// the split that produced it. The check therefore ends even if keys are appended faster than it scans them.
+func (s *Store) selectRecordCheckStep(start []byte, stepBytes uint64) (*clusterpb.KeyRange, error) {
+	steps := s.scrub.plannedSteps
+	if len(start) == 0 || len(steps) == 0 {
+		steps = []plannedStep{{maxPartCount: math.MaxInt - 1}}
+	}
+	for len(steps[0].end) > 0 && bytes.Compare(steps[0].end, start) <= 0 {
+		steps = steps[1:]
+	}
+	parts, err := s.SplitRange(&clusterpb.KeyRange{Start: start, End: steps[0].end}, stepBytes, steps[0].maxPartCount+1)
+	if err != nil {
+		return nil, err
+	}
+	if len(parts) > 1 && len(parts) <= steps[0].maxPartCount {
+		replacements := make([]plannedStep, len(parts))
+		for index, part := range parts {
+			replacements[index] = plannedStep{end: part.End, maxPartCount: len(parts) / 2}
+		}
+		steps = append(replacements, steps[1:]...)
+	}
+	s.scrub.plannedSteps = steps
+	return &clusterpb.KeyRange{Start: start, End: steps[0].end}, nil
 }
 
 // beginRecordCheckStep returns the view in which to scan step, and makes later writes to step count. The view is nil if
@@ -126,8 +159,10 @@ func (s *Store) completeRecordCheckStep(scanned *clusterpb.Summary, options *Rec
 	return s.Flush()
 }
 
-// endRecordCheck also discards the store's cached records, which no scan reads. A pending rescan is durable on return.
+// endRecordCheck also discards the store's cached records, which no scan reads. Its result is durable on return: the
+// next pass of an idle store has the same StartIndex, and would resume a stored check.
 func (s *Store) endRecordCheck(requestsRescan bool, options *RecordCheckOptions) error {
+	hadProgress := s.GetState().RecordCheck != nil
 	err := options.RunMutation(func() error {
 		s.records.suspend()
 		s.records.resume()
@@ -141,7 +176,7 @@ func (s *Store) endRecordCheck(requestsRescan bool, options *RecordCheckOptions)
 			return nil
 		})
 	})
-	if err != nil || s.GetState().PendingRescanCount == 0 {
+	if err != nil || !hadProgress && s.GetState().PendingRescanCount == 0 {
 		return err
 	}
 	return s.Flush()

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -166,5 +167,41 @@ func TestScrubChecksValueBlocksOfStoredTables(t *testing.T) {
 	damageFile(t, fs, path, func(content []byte) []byte { return flipBit(content, bytes.Index(content, olderValue)) })
 	if engine.checkTableFile(t.Context(), path, window, unpaced) == nil {
 		t.Error("the check accepted a table with a damaged value block")
+	}
+}
+
+// Without a write, two passes have the same StartIndex.
+func TestPassAfterPowerLossChecksEveryRecordOfAnIdleStore(t *testing.T) {
+	t.Parallel()
+	store := newReplicas(t, 1)[0]
+	store.advanceScrubPast(scrubbedRecordCount/2, testRecordCheck)
+	requireNoError(t, store.runScrubPass(unpaced))
+	restarted := store.cloneAfterPowerLoss()
+	restarted.alterRecord(0, []byte("altered"))
+	requireNoError(t, restarted.runScrubPass(unpaced))
+	restarted.requirePendingRescanCount(1)
+}
+
+// A writer appends two tables of keys during each step, at the end of the store or between two of its keys.
+func TestRecordCheckEndsUnderFasterAppends(t *testing.T) {
+	t.Parallel()
+	const maxStepCount = 60
+	source := newScrubbedSource(t)
+	for _, prefix := range []string{formatKey(scrubbedRecordCount / 2), formatKey(scrubbedRecordCount)} {
+		store, random, appendedCount := newDestination(source).receiveTables(source), newRandom(1), 0
+		store.advanceScrubPast(0, testRecordCheck)
+		for stepCount := 0; store.GetScrubProgress().Running.StartIndex != 0; stepCount++ {
+			if stepCount == maxStepCount {
+				t.Fatalf("with appends to prefix %q, the check is at key %q after %d steps",
+					prefix, store.GetState().RecordCheck.GetCheckedEnd(), stepCount)
+			}
+			for range 2 {
+				appendedCount++
+				store.write(newPut(fmt.Sprintf("%s/%04d", prefix, appendedCount), generateBytes(random, int(testRecordCheck.StepBytes))))
+				requireNoError(t, store.Flush())
+			}
+			requireNoError(t, store.AdvanceScrub(t.Context(), 0, testRecordCheck, unpaced))
+		}
+		store.requirePendingRescanCount(0)
 	}
 }
