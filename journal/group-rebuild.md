@@ -27,7 +27,8 @@ no command that ends the outage. So data nodes of the previous release keep form
 **An empty control group** knows no data node, so nothing can keep it from forming. It then denied every partition, and let empty data groups form. Now, while it has
 issued no operation and a group with operations of another control group announces itself, it answers neither (control/earlier_control_group.go), and it never registers a group that has another one's registry.
 A stray group therefore cannot stop a cluster that is in use. `fault-test` then found a denial 0.2 s after the election, before any announcement. Empty records now deny
-no name for 4.5 s. A creation does not wait, because every new cluster would; it needs a data group that has formed from empty disks in the same seconds, and does not end the check. If every data group that
+no name for 4.5 s. A data group that had lost its volumes at the same time formed in that window too, so one whose lowest node still has a sync marker now waits as long.
+After a reboot it looks like the group of a new cluster, and can form. A creation does not wait, because every new cluster would; it needs a data group that has formed from empty disks in the same seconds, and does not end the check. If every data group that
 has partitions is down, nothing can tell the control group from a new one. Its nodes replace their sync markers, so hosts that have not rebooted need `accept-restore` when their volumes return.
 
 **Tests.** `TestGroupWithoutItsVolumesWaitsForThem`, `TestDisksFromBeforeRebuildAreKeptAndNeverServe`, `TestControlGroupWithoutItsVolumesDeniesNoPartition` and

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // announceForeignGroup announces a group that has applied an operation of another control group.
@@ -19,6 +20,9 @@ func TestEmptyRecordsDenyAndCreateNothingBesideAnEarlierCluster(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	c.log.changeLeader()
 	_, err := c.waitForSession().Lookup(t.Context(), &bulkmoverpb.LookupRequest{Partition: "p"})
+	requireErrorText(t, err, "the directory is empty")
+	_, err = RecorderServer{Service: c.getLeader()}.GetGroupProgress(t.Context(),
+		&clusterpb.GetGroupProgressRequest{Group: 2, NodeId: 7, FormingIncarnation: 100, HasEarlierMarker: true})
 	requireErrorText(t, err, "the directory is empty")
 	c.announceForeignGroup()
 	_, err = c.getLeader().CreatePartition(t.Context(), &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 1})

@@ -78,7 +78,13 @@ func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb
 	if err != nil {
 		// Old records can lack the group until the polls bring a registry. Groups that do not answer delay no new group.
 		_, _ = s.waitForDirectoryValidation(ctx)
-		return checkNotInterrupted(ctx)
+		if err := checkNotInterrupted(ctx); err != nil || !request.HasEarlierMarker {
+			return err
+		}
+		// The control group can have lost its volumes together with this group.
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		return s.checkDenialSafe()
 	}
 	if !slices.Equal(listNodeIDs(listVoters(s.getGroupRecord(target))), request.FormingNodeIds) {
 		return nil

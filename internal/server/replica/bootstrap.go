@@ -63,6 +63,12 @@ func (r *Replica) GetFormingIncarnation() uint64 {
 	return r.peers.getPeer(first.Id).status.GetReplicaId()
 }
 
+// HasSyncMarker reports whether the host has the marker of a log, or may have. A new log writes none before its admission.
+func (r *Replica) HasSyncMarker() bool {
+	marked, err := r.config.SyncMarker.ReadPosition()
+	return err != nil || marked.Generation != 0
+}
+
 // bootstrap gives the log the first snapshot of a new group.
 func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
 	if names, err := r.config.FS.List(r.getStoresDirectory()); err != nil || len(names) > 0 {

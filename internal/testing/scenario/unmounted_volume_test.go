@@ -120,7 +120,9 @@ func TestControlGroupWithoutItsVolumesDeniesNoPartition(t *testing.T) {
 	c := startCluster(t)
 	nodes, records := listInitialMembers(controlGroup), c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "value")
-	c.swapVolumes(nodes...)
+	// The empty records do not know the destination group, which must not make it a new one.
+	emptyIDs := listInitialMembers(destinationGroup)
+	c.swapVolumes(append(nodes, emptyIDs...)...)
 	c.waitForConflict("has formed from empty data directories")
 	directory := bulkmoverpb.NewDirectoryClient(c.getConnection(c.getLeader(controlGroup)))
 	_, err := directory.Lookup(metadata.AppendToOutgoingContext(c.newContext(), client.DirectHeader, "1"),
@@ -129,9 +131,6 @@ func TestControlGroupWithoutItsVolumesDeniesNoPartition(t *testing.T) {
 		t.Fatalf("the lookup ended with %v; expected a retryable refusal", err)
 	}
 
-	// The empty records do not know the group, which must not make it a new one.
-	emptyIDs := listInitialMembers(destinationGroup)
-	c.swapVolumes(emptyIDs...)
 	c.waitForLogText(emptyIDs[0], "no new group forms")
 	c.requireNoLog(emptyIDs...)
 
