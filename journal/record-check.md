@@ -43,4 +43,5 @@ the sums themselves therefore costs a scan, and not a full copy. The same counte
 ## Cost
 
 A pass reads each store twice, at the same rate limits: the tables past all caches, and then the records. A read-back of 2 TB takes at least 27 hours instead of 13.
-One read could serve both only if the scan could bypass the block cache and the page cache, and also visited the blocks that hold no live record.
+The scan cannot replace the first read: it uses both caches, and skips the blocks that hold no live record. One disk read might serve both if each step evicted its tables from the page cache,
+verified them through it, and then scanned their key range uncharged. That is not built.

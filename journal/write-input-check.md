@@ -21,3 +21,18 @@ The check is of use only if the apply needs nothing more. It did need more in tw
 continues past a deletion into the older tables. After such a failure, the store now reads each key by itself.
 
 A write can still stop its partition if the last copy of its block is lost after the check and before the write is flushed.
+
+## Cost
+
+The apply finds the records cached, so the check adds CPU time on the leader and no disk read. These are three alternating runs of `bench traffic --size 200MB --partitions-per-group 1 --reads 1000 --writes 10000
+--duration 5s`, with the whole cluster on four cores of a busy machine, and its files in memory. The builds differ only in the check.
+
+| | Without the check | With it |
+| --- | --- | --- |
+| Load of `small`, MB/s | 30, 31, 28 | 29, 28, 29 |
+| Load of `graph` (random order), MB/s | 13, 16, 12 | 11, 14, 13 |
+| Write p99 of `small`, ms | 10.7, 6.5, 7.1 | 6.6, 6.0, 8.3 |
+| Write p99 of `graph`, ms | 31, 16, 26 | 15, 14, 12 |
+
+These runs resolve no cost in latency, and up to 15% in a load. The highest rate of single writes was not measured. Checking only while damage is known would remove the cost,
+and would let the first write to a lost block stop its partition.
