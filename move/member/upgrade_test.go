@@ -27,6 +27,20 @@ func TestFinalizedGroupStillTalksToAnUpgradedOne(t *testing.T) {
 	}
 }
 
+func TestGatedCommandWaitsForTheFinalization(t *testing.T) {
+	leader := startGroup(t, 1).nodes[0]
+	command := &clusterpb.Command{Kind: &clusterpb.Command_DiscardQuarantined{DiscardQuarantined: &clusterpb.DiscardQuarantined{}}}
+	if _, err := leader.Propose(t.Context(), command); messagepb.GetRefusal(err).GetReason() != messagepb.Refusal_REASON_INVALID {
+		t.Fatalf("the catalog gave %v; expected a final refusal", err)
+	}
+	if _, err := leader.member.GetPeerService().Propose(t.Context(), command); !messagepb.GetRefusal(err).IsRetryable() {
+		t.Fatalf("a peer's proposal gave %v; expected a retryable refusal", err)
+	}
+	waitUntil(t, "the finalization succeeds", func() bool { return leader.member.FinalizeUpgrade(t.Context()) == nil })
+	_, err := leader.member.GetPeerService().Propose(t.Context(), command)
+	requireNoError(t, err)
+}
+
 func TestMemberThatDoesNotAnswerBlocksTheFinalization(t *testing.T) {
 	leader := startGroup(t, 1).nodes[0]
 	_, err := leader.Propose(t.Context(), &clusterpb.Command{Kind: &clusterpb.Command_ExpectMember{

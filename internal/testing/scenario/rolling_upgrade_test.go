@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/history"
 	"github.com/porchester-graph/bulkmover/internal/testing/previousrelease"
@@ -73,6 +72,16 @@ func (c *testCluster) requireBlockedFinalization(expectedCause string) {
 		return checkCondition(strings.Contains(err.Error(), "exit status 1") &&
 			strings.Contains(err.Error(), "cannot activate cluster version 5: "+expectedCause+"\n"), "expected %q; got %v", expectedCause, err)
 	})
+}
+
+// requireOutput runs a client command of binary, which must exit with 0 and print expectedText.
+func (c *testCluster) requireOutput(binary, commandLine, expectedText string) {
+	c.t.Helper()
+	words := append(strings.Fields(commandLine), "--endpoints", strings.Join(c.GetEndpoints(), ","))
+	output, err := exec.CommandContext(c.newContext(), binary, words...).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), expectedText) {
+		c.t.Fatalf("%s %s gave %v; expected %q in:\n%s", binary, commandLine, err, expectedText, output)
+	}
 }
 
 func (c *testCluster) waitForClusterVersion(version uint32, groups ...uint64) {
@@ -203,24 +212,24 @@ func TestFinalizationWaitsForMembersAndThenRefusesPreviousRelease(t *testing.T) 
 	c.runCommand("node add %d=%s --group %d", joined.ID, joined.Address, sourceGroup)
 	c.waitUntilCurrent(sourceGroup)
 	c.requireBlockedFinalization(fmt.Sprintf("node %d supports version 4 at most", joined.ID))
+	c.requireOutput(binaryPath, "status", fmt.Sprintf("Cluster version 4; version 5 is blocked: node %d supports", joined.ID))
+	const refusalText = "is not active yet: it needs cluster version 5, and the active version is 4; upgrade every node, " +
+		"and then run 'bulkmover cluster finalize-upgrade'"
+	if err := c.tryCommand("partition discard-copy resident --group 2 --yes"); !strings.Contains(fmt.Sprint(err), refusalText) {
+		t.Errorf("a gated command gave %v; expected %q", err, refusalText)
+	}
 	c.applyToNodes(c.KillNode, joined.ID)
 	c.requireBlockedFinalization(fmt.Sprintf("node %d does not answer", joined.ID))
 	c.runCommand("node remove %d", joined.ID)
 
 	c.runCommand("cluster finalize-upgrade")
-	c.runCommand("cluster finalize-upgrade")
-	status, err := c.admin.GetStatus(c.newContext(), &bulkmoverpb.GetStatusRequest{})
-	if status.GetClusterVersion() != clusterpb.MaxClusterVersion || len(status.UpgradeBlockers) > 0 {
-		t.Fatalf("after the finalization the status is {%v} (error: %v)", status, err)
-	}
+	c.requireOutput(binaryPath, "cluster finalize-upgrade --json", `"cluster_version": 5`)
+	c.requireOutput(binaryPath, "status --json", `"cluster_version": 5`)
 
 	// The previous command line keeps working.
-	for _, words := range [][]string{{"status"}, {"put", records.partition, "written-by", "previous"}, {"leader", "transfer", "1"}} {
-		command := exec.CommandContext(c.newContext(), previousBinary, append(words, "--endpoints", strings.Join(c.GetEndpoints(), ","))...)
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%v of the previous release: %v\n%s", words, err, output)
-		}
-	}
+	c.requireOutput(previousBinary, "status", "LEADER")
+	c.requireOutput(previousBinary, "leader transfer 1", "")
+	c.requireOutput(previousBinary, "put resident written-by previous", "")
 	records.values["written-by"] = "previous"
 
 	// The previous release refuses a member's directory, and the group refuses it with an empty one.
