@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 func TestMoveContinuesIfItsRestoredSourceHasEndedTheLatestCutoverAttempt(t *testing.T) {
@@ -68,4 +69,25 @@ func TestCommitThatAppliesAfterTheRestoreOfItsDestinationIsReverted(t *testing.T
 	c.requireSourceIsOnlyOwner(move)
 	requireEqual(t, "whether the restored group needs an index of its abandoned history",
 		current.recorder.getProgress(2).CommittedIndex >= abandonedIndex, false)
+}
+
+func TestRevokedMoveThatARebuiltDestinationActivatesIsCompleted(t *testing.T) {
+	c := startRestorableCluster(t)
+	move := c.startWitnessedMove()
+	c.stopGroup(1)
+	mustCall(c, (*Service).CancelMove, &bulkmoverpb.MoveRequest{Id: move.Id})
+	c.rebuildGroup(2)
+	c.groups[2].runLocked(func() { c.groups[2].incarnation += 100 })
+	c.waitForAnsweredPoll(2)
+	c.commitMove(move)
+	c.resumeGroup(1)
+	c.waitForAnsweredPoll(1)
+	current := c.waitForSession().session.Load()
+	if record := current.getTrackedMove(move.Id); record != nil {
+		_ = current.reconcileMove(t.Context(), current.copyTracker(move.Id), record)
+	}
+	requireEqual(t, "whether the source has reverted its commit", c.groups[1].getMove(move.Id).Decision == catalog.Aborted, false)
+	c.markDelivered(move)
+	c.waitForState(move.Id, stateCompleted)
+	c.requireRoute("p", 2, 2)
 }

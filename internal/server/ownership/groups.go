@@ -167,8 +167,8 @@ func (d *decision) recordOwner(owner Claim) Actions {
 	switch record := d.Moves[id]; {
 	case d.IsOld, entry.GetGroup() == owner.GroupID:
 		return Actions{}
-	case entry != nil && record.GetMove().GetPartition() == owner.Name && record.Move.DestinationGroup == owner.GroupID &&
-		max(entry.OperationId, entry.CompletedMoveId, d.OpenMoveIDs[owner.Name]) <= id && !record.IsAbortPending:
+	case record.GetMove().GetPartition() == owner.Name && record.Move.DestinationGroup == owner.GroupID &&
+		d.isLatestOperation(record.Move) && !record.IsAbortPending:
 		return d.completeMove(record, owner.Epoch, func(edited *clusterpb.MoveRecord) {
 			progress := edited.Move.Progress
 			edited.AbortReason, progress.AbortReason, progress.CopiedBytes = "", "", progress.TotalBytes

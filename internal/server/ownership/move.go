@@ -46,10 +46,7 @@ func (d *decision) followSource(polled *Report) Actions {
 		return d.reconcileKeptCopy(polled.Outgoing)
 	case polled.Outgoing == nil:
 	case polled.Progress.GetState() == stateCompleted:
-		return d.completeMove(d.move, polled.Outgoing.Epoch, func(edited *clusterpb.MoveRecord) {
-			edited.Move.Progress, edited.Move.UnlimitedCopyRate = proto.CloneOf(polled.Progress), d.CopyRate
-			edited.Move.Progress.SourceRetained = !polled.Outgoing.Finished
-		})
+		return d.completeFromSource(polled)
 	case polled.Progress.GetState() == stateAborted:
 		return editMove(d.move, func(edited *clusterpb.MoveRecord) {
 			edited.Move.Progress = proto.CloneOf(polled.Progress)
@@ -58,6 +55,13 @@ func (d *decision) followSource(polled *Report) Actions {
 		})
 	}
 	return Actions{}
+}
+
+func (d *decision) completeFromSource(polled *Report) Actions {
+	return d.completeMove(d.move, polled.Outgoing.Epoch, func(edited *clusterpb.MoveRecord) {
+		edited.Move.Progress, edited.Move.UnlimitedCopyRate = proto.CloneOf(polled.Progress), d.CopyRate
+		edited.Move.Progress.SourceRetained, edited.IsAbortPending = !polled.Outgoing.Finished, false
+	})
 }
 
 // instructSource gives the source, which has outgoing or nil, the command that the record requires of it.
@@ -97,10 +101,9 @@ func (d *decision) proposeSpec() error {
 }
 
 // proposeAbort is refused by a source that has neither the move nor its partition. Such a source can have lost a commit.
-func (d *decision) proposeAbort() error {
+func (d *decision) proposeAbort(isRevoked bool) error {
 	abort := &clusterpb.AbortMove{
-		Spec: d.NewMoveSpec(d.move), Reason: d.move.AbortReason, IsRevoked: d.move.IsAbortPending && d.move.IsRevocationStarted,
-		RequiresPartition: true,
+		Spec: d.NewMoveSpec(d.move), Reason: d.move.AbortReason, IsRevoked: isRevoked, RequiresPartition: true,
 	}
 	return d.proposeAll(newProposal(d.move.Move.SourceGroup, "abort", "", &clusterpb.Command{Kind: &clusterpb.Command_AbortMove{AbortMove: abort}}))
 }
@@ -113,7 +116,7 @@ func isMissingAtSource(err error) bool {
 // abortUndecidedMove proposes AbortMove. It ends the move itself only if the source has no record of it and cannot have
 // committed it.
 func (d *decision) abortUndecidedMove() Actions {
-	rejection := d.proposeAbort()
+	rejection := d.proposeAbort(false)
 	switch {
 	case isMissingAtSource(rejection):
 		return d.endAtDestination()

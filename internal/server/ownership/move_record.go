@@ -77,6 +77,12 @@ func (d *decision) completeMove(record *clusterpb.MoveRecord, epoch uint64, edit
 	return actions
 }
 
+// isLatestOperation reports whether the partition of move exists, and no later operation on it has completed or is open.
+func (r *Records) isLatestOperation(move *messagepb.Move) bool {
+	entry := r.Entries[move.Partition]
+	return entry != nil && max(entry.OperationId, entry.CompletedMoveId, r.OpenMoveIDs[move.Partition]) <= move.Id
+}
+
 // NewMoveSpec returns the request that the source of the move of record must hold.
 func (r *Records) NewMoveSpec(record *clusterpb.MoveRecord) *clusterpb.MoveSpec {
 	move := record.Move

@@ -44,14 +44,10 @@ func (d *decision) completeIfActivated() Actions {
 
 // revokeMove aborts the running move with reason, or completes it if its destination has activated it.
 func (d *decision) revokeMove(reason string) Actions {
-	move := d.move.Move
 	if !d.move.IsRevocationStarted {
 		return editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.IsRevocationStarted, edited.AbortReason = true, reason })
 	}
-	revocation := &clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{
-		RevokeIncoming: &clusterpb.RevokeIncoming{MoveId: move.Id, Partition: move.Partition, PreventsActivation: true},
-	}}
-	switch err := d.proposeAll(newProposal(move.DestinationGroup, "revoke", "", revocation)); {
+	switch err := d.proposeRevocation(); {
 	case isRejected(err):
 		return d.completeIfActivated()
 	case err != nil:
@@ -63,6 +59,13 @@ func (d *decision) revokeMove(reason string) Actions {
 		MarkAborted(edited, edited.AbortReason, d.UnixMs)
 		edited.IsAbortPending = true
 	})
+}
+
+func (d *decision) proposeRevocation() error {
+	move := d.move.Move
+	return d.proposeAll(newProposal(move.DestinationGroup, "revoke", "", &clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{
+		RevokeIncoming: &clusterpb.RevokeIncoming{MoveId: move.Id, Partition: move.Partition, PreventsActivation: true},
+	}}))
 }
 
 // cancelCommittedMove withdraws the abort that the record asks for, because the source has committed attempt. If the
@@ -103,31 +106,48 @@ func (d *decision) isPreparedFor(destination *Report, attempt uint64) bool {
 // deliverPendingAbort tells a source that has the partition of the abort, and the source then tells the destination. If
 // the source has lost the partition, it tells the destination itself, once the partition is dropped.
 func (d *decision) deliverPendingAbort() Actions {
-	move := d.move.Move
-	var err error
+	move, delivery := d.move.Move, editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.IsAbortPending = false })
 	if IsDroppedSince(d.Entries[move.Partition], move) {
-		err = d.proposeAll(newProposal(move.DestinationGroup, "discard", "", NewDiscardCommand(move.Partition, move.Id)))
-	} else {
-		source := d.readReport(ReadSource)
-		if source == nil || d.hasLostPartition(source) {
-			d.findings.IsSourceRebuilt = new(source != nil)
+		err := d.proposeAll(newProposal(move.DestinationGroup, "discard", "", NewDiscardCommand(move.Partition, move.Id)))
+		if err != nil && !isRejected(err) {
 			return Actions{}
 		}
-		err = d.proposeAbort()
-		if isMissingAtSource(err) {
-			// The read has seen an earlier partition of this name or its redirect, or has preceded a restore.
-			d.findings.IsSourceRebuilt = new(true)
-			return Actions{}
-		}
-		if err == nil {
-			// The destination's nodes may have changed meanwhile. PutMove only updates the spec of a move that has ended.
-			err = d.proposeSpec()
-		}
+		return delivery
 	}
-	if err != nil && !isRejected(err) {
+	if source := d.readReport(ReadSource); source == nil || d.hasLostPartition(source) {
+		d.findings.IsSourceRebuilt = new(source != nil)
 		return Actions{}
 	}
-	return editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.IsAbortPending = false })
+	switch err := d.proposeAbort(d.isRevocationInForce()); {
+	case isMissingAtSource(err):
+		// The read has seen an earlier partition of this name or its redirect, or has preceded a restore.
+		d.findings.IsSourceRebuilt = new(true)
+	case isRejected(err):
+		if source := d.readReport(ReadSource); source != nil && catalog.IsOwned(source.Partition) {
+			return delivery
+		}
+		// The source has committed. If the destination has lost the revocation and activated the move, it is completed after all.
+		if polled := d.readReport(ReadOutgoingMove); polled != nil && polled.Progress.GetState() == stateCompleted {
+			if !d.isLatestOperation(move) {
+				return delivery
+			}
+			return d.completeFromSource(polled)
+		}
+	case err == nil:
+		// The destination's nodes may have changed meanwhile. PutMove only updates the spec of a move that has ended.
+		if err := d.proposeSpec(); err == nil || isRejected(err) {
+			return delivery
+		}
+	}
+	return Actions{}
+}
+
+// isRevocationInForce reports whether the source may revert a commit. A destination that has been restored or rebuilt
+// can have lost the revocation, so it must accept that again.
+func (d *decision) isRevocationInForce() bool {
+	destination, history := d.Groups.GetGroup(d.move.Move.DestinationGroup), d.move.DestinationHistory
+	return d.move.IsRevocationStarted && (history.GetIncarnation() == 0 || destination.History.Matches(history) ||
+		destination.IsAnswering && d.proposeRevocation() == nil)
 }
 
 // hasLostPartition reports whether the source, which has sent the report, neither owns the partition nor has handed it over.
