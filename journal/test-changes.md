@@ -192,3 +192,13 @@ and the test in deploymenttest/lost_quorum_test.go.
 
 No assertion or limit changed; see [parallel-tests.md](parallel-tests.md). The two tests of a slow leader ran before the other scenarios, and now run after all tests that hold a slot.
 The scenarios keep their files on tmpfs, except in the step that limits the write gap. Eight tests of `pacing`, which use a virtual clock, are parallel. `TestMovesUnderRandomFaults` must fire ten more kinds of fault.
+
+## Quarantine instead of deletion
+
+This section is by the model that made the changes. A forced recovery [keeps the copies](ownership-reconciler.md) that it used to delete.
+
+| Test | Now |
+| --- | --- |
+| `TestRestoredGroupIsFencedUntilAccepted`, `TestOtherGroupOfAMoveExposesARollbackThatTheControlGroupMissed`, `TestSequenceOfRestoresMixesNoHistories` | They run `partition discard-copy`, and then require the same number of stores. |
+| `TestAcceptedSourceGivesUpAPartitionWhoseCommitItHasLost` | It waits for the quarantine instead of the deletion. The source still may never serve. |
+| `TestCommitThatAppliesAfterTheRestoreOfItsDestinationIsReverted`, `TestSourceCopyIsReleasedAfterARestoredDestinationHasForgottenTheLaterMove`, `requireRestorePending` | Each runs a whole round of the reconciler where it called one rule. The assertions are the same. |
