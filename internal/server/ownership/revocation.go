@@ -39,6 +39,7 @@ func (d *decision) completeIfActivated() Actions {
 			progress.TotalBytes = summary.LogicalBytes
 		}
 		progress.CopiedBytes, progress.SourceRetained = progress.TotalBytes, true
+		progress.CopiedBytesUnknown, progress.AbortReason, edited.IsAbortPending = false, "", false
 	})
 }
 
@@ -114,6 +115,11 @@ func (d *decision) deliverPendingAbort() Actions {
 		}
 		return delivery
 	}
+	if d.canLackRevocation() && d.isLatestOperation(move) && d.Groups.GetGroup(move.DestinationGroup).IsAnswering {
+		if completion := d.completeIfActivated(); completion.HasChanges() {
+			return completion
+		}
+	}
 	if source := d.readReport(ReadSource); source == nil || d.hasLostPartition(source) {
 		d.findings.IsSourceRebuilt = new(source != nil)
 		return Actions{}
@@ -142,12 +148,17 @@ func (d *decision) deliverPendingAbort() Actions {
 	return Actions{}
 }
 
-// isRevocationInForce reports whether the source may revert a commit. A destination that has been restored or rebuilt
-// can have lost the revocation, so it must accept that again.
+// canLackRevocation reports whether the destination has been restored or rebuilt since the record's history.
+func (d *decision) canLackRevocation() bool {
+	history := d.move.DestinationHistory
+	return history.GetIncarnation() != 0 && !d.Groups.GetGroup(d.move.Move.DestinationGroup).History.Matches(history)
+}
+
+// isRevocationInForce reports whether the source may revert a commit. A destination that can lack the revocation must
+// accept it again.
 func (d *decision) isRevocationInForce() bool {
-	destination, history := d.Groups.GetGroup(d.move.Move.DestinationGroup), d.move.DestinationHistory
-	return d.move.IsRevocationStarted && (history.GetIncarnation() == 0 || destination.History.Matches(history) ||
-		destination.IsAnswering && d.proposeRevocation() == nil)
+	return d.move.IsRevocationStarted &&
+		(!d.canLackRevocation() || d.Groups.GetGroup(d.move.Move.DestinationGroup).IsAnswering && d.proposeRevocation() == nil)
 }
 
 // hasLostPartition reports whether the source, which has sent the report, neither owns the partition nor has handed it over.

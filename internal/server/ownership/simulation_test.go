@@ -298,6 +298,16 @@ func (s *simulation) needsCancellation(id uint64) bool {
 	})
 }
 
+// In these seeds a rebuilt destination activates a revoked move. They show that only while the simulation's draws stay the same.
+func TestSeedsThatHaveFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{53635, 102870} {
+		if violation := newSimulation(seed, Reconcile).runSteps(); violation != "" {
+			t.Errorf("seed %d at %s", seed, violation)
+		}
+	}
+}
+
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	if *tracedSeed >= 0 {
