@@ -178,8 +178,8 @@ type GroupProgress struct {
 	// Only exactly these nodes may form the group again.
 	Voters []*messagepb.NodeAddress `protobuf:"bytes,15,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Only in the answer to a request with is_log_unproven: the groups, in order, that share a move with this one, and have
-	// yet to say what they know of its log. It is not packed, so that a node that expects a single ID reads the last.
-	AwaitedGroups []uint64 `protobuf:"varint,16,rep,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"`
+	// yet to say what they know of its log.
+	AwaitedGroups []uint64 `protobuf:"varint,16,rep,packed,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"`
 	// Only in the answer to GetGroupProgress: the control group's cluster version. Absent means 4.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -474,7 +474,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\x84\x05\n" +
+	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\x80\x05\n" +
 	"\rGroupProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x127\n" +
@@ -484,8 +484,8 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\rmembers_index\x18\x06 \x01(\x04R\fmembersIndex\x12'\n" +
 	"\x0fcommitted_index\x18\a \x01(\x04R\x0ecommittedIndex\x12*\n" +
 	"\x11restored_node_ids\x18\b \x03(\x04R\x0frestoredNodeIds\x121\n" +
-	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x12)\n" +
-	"\x0eawaited_groups\x18\x10 \x03(\x04B\x02\x10\x00R\rawaitedGroups\x12'\n" +
+	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x12%\n" +
+	"\x0eawaited_groups\x18\x10 \x03(\x04R\rawaitedGroups\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
