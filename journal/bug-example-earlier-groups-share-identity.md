@@ -62,4 +62,4 @@ the group token, with `-set-group-token`. Logs that already have an identity kee
 
 The first design was a flag of every start, like etcd's cluster token. It was rejected before it was built: the flag belongs to the process, so a wrong
 directory that is mounted at the upgrade would adopt it. A separate command binds the token to the directory, once, while its node is stopped.
-The cost is a stop of the whole group for an upgrade from the first two releases. The example lost about 130 lines.
+The cost is a stop of the whole group for an upgrade from the first two releases. The example lost about 100 lines.

@@ -151,6 +151,8 @@ The example's group token replaced its comparison of entry times, so the four te
 `TestKnownIssueUpgradedLog…` became `TestLogWithoutAGroupTokenNeedsTheOperator` and `TestPeerWithoutAGroupTokenIsNotCounted`, and the third became
 `TestGroupWithALaggingMemberIsUpgradedAtOnce`. `TestDirectoryOfAnEarlierReleaseJoinsOnlyItsOwnGroup` keeps its checks, and sets the tokens.
 `TestMembersAgreeOnAnIdentityOnlyWithinOneGroup` draws stored identities instead of entry times.
+`TestPeerOfTheEarlierReleaseRaisesTheVoteFloor` went with the estimated floor: such a peer now counts as absent. Three tests that build a log by hand give it an
+identity, and the follower of `TestLeaderKeepsReplicatingAfterRejectedAppends` reports one.
 
 ## Copied disks, and the assumption about disks
 

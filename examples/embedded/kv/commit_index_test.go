@@ -10,7 +10,7 @@ import (
 
 func TestAppendCommitsNoEntryAfterItsOwn(t *testing.T) {
 	node := openTestNode(t, t.TempDir())
-	requireNoError(t, node.Log.SetUint64(currentTermKey, 2))
+	storeTermOfGroup(t, node, 2)
 	for index := uint64(1); index <= 4; index++ {
 		requireNoError(t, node.Log.StoreLog(&raft.Log{Index: index, Term: 2, Type: raft.LogNoop}))
 	}

@@ -20,6 +20,13 @@ type fakePeer struct {
 	requestCount atomic.Int64
 }
 
+// respondWithState answers a call of requestState.
+func respondWithState(call raft.RPC, state *peerState) {
+	startup, jsonError := json.Marshal(state.startupState)
+	synced, err := binary.Append(nil, binary.BigEndian, state.syncedState)
+	call.Respond(&raft.AppendEntriesResponse{RPCHeader: raft.RPCHeader{ID: synced, Addr: startup}, Success: true}, errors.Join(err, jsonError))
+}
+
 // addFakePeer adds a member to the group of node.
 func addFakePeer(t *testing.T, node *Node, state peerState) *fakePeer {
 	transport, err := raft.NewTCPTransport("127.0.0.1:0", nil, 1, time.Minute, io.Discard)
@@ -30,10 +37,8 @@ func addFakePeer(t *testing.T, node *Node, state peerState) *fakePeer {
 	go func() {
 		for call := range transport.Consumer() {
 			state := peer.state.Load()
-			startup, jsonError := json.Marshal(state.startupState)
-			synced, err := binary.Append(nil, binary.BigEndian, state.syncedState)
 			peer.requestCount.Add(1)
-			call.Respond(&raft.AppendEntriesResponse{RPCHeader: raft.RPCHeader{ID: synced, Addr: startup}, Success: true}, errors.Join(err, jsonError))
+			respondWithState(call, state)
 		}
 	}()
 	address := netip.MustParseAddrPort(string(transport.LocalAddr()))

@@ -37,6 +37,12 @@ func openTestNode(t *testing.T, directory string) *Node {
 	return node
 }
 
+// storeTermOfGroup gives node the term and the identity of a member whose group has run.
+func storeTermOfGroup(t *testing.T, node *Node, term uint64) {
+	requireNoError(t, node.Log.SetUint64(currentTermKey, term))
+	requireNoError(t, node.Log.writeGroupIdentity(7))
+}
+
 func TestSnapshotDiscardsOnlyTheEntriesThatItDoesNotConfirm(t *testing.T) {
 	// The log has the entries 1 to 6, all of term 2.
 	for _, test := range []struct {
@@ -44,7 +50,7 @@ func TestSnapshotDiscardsOnlyTheEntriesThatItDoesNotConfirm(t *testing.T) {
 		expectedIndexes             string
 	}{{4, 2, "123456"}, {4, 3, "56"}, {9, 3, ""}} {
 		node := openTestNode(t, t.TempDir())
-		requireNoError(t, node.Log.SetUint64([]byte("CurrentTerm"), 3))
+		storeTermOfGroup(t, node, 3)
 		for index := range uint64(6) {
 			requireNoError(t, node.Log.StoreLog(&raft.Log{Index: index + 1, Term: 2, Type: raft.LogNoop}))
 		}

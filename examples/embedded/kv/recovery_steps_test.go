@@ -31,7 +31,7 @@ func TestMissingTableIsReportedWithRecoverySteps(t *testing.T) {
 
 func TestMissingSnapshotIsReportedWithRecoverySteps(t *testing.T) {
 	node := openTestNode(t, t.TempDir())
-	requireNoError(t, node.Log.SetUint64(currentTermKey, 2))
+	storeTermOfGroup(t, node, 2)
 	requireNoError(t, node.Log.StoreLog(&raft.Log{Index: 5, Term: 2, Type: raft.LogNoop}))
 	requireRecoverySteps(t, node.StartRaft(StateMachine{Node: node}), replacementSteps)
 }

@@ -27,8 +27,13 @@ func runRejectingFollower(ctx context.Context, transport raft.Transport, rejecti
 		case *raft.RequestVoteRequest:
 			call.Respond(&raft.RequestVoteResponse{Term: request.Term, Granted: true}, nil)
 		case *raft.AppendEntriesRequest:
-			response := &raft.AppendEntriesResponse{Term: max(request.Term, bootstrapTerm), LastLog: request.PrevLogEntry}
-			if response.Success = request.Term > 0; request.PrevLogEntry > 0 {
+			if request.Term == 0 {
+				respondWithState(call, &peerState{syncedState: syncedState{Term: bootstrapTerm},
+					startupState: startupState{identityState: identityState{GroupIdentity: 7}}})
+				continue
+			}
+			response := &raft.AppendEntriesResponse{Term: request.Term, LastLog: request.PrevLogEntry, Success: true}
+			if request.PrevLogEntry > 0 {
 				time.Sleep(20 * time.Millisecond) // The leader has its next append ready by then.
 				if appendCount++; appendCount%3 == 0 {
 					response.Success = false
