@@ -15,9 +15,9 @@ lists the former incarnation as superseded.
 
 The command uses only a request that arrives after it has started. An earlier one can be from before the volumes were mounted.
 
-**The former disks.** A node with a superseded incarnation was already fenced, and no leader admits a node whose status it has refused, so none discards its log. Two paths were open.
-A poll accepted such a group from the recorded voters, and `accept-restore` made it the group again, without all that the rebuilt one had received. Both now refuse.
-The price is that a backup from before a rebuild can only be exported.
+**The former disks.** A node with a superseded incarnation was already fenced, and no leader admits a node whose status it has refused, so none discards its log. A poll accepted such a group from the
+recorded voters, and now refuses. `accept-restore` was first made to refuse too. That was taken back: a rebuild by mistake could then not be undone, every earlier backup could
+only be exported, and the previous release permits it. The command already says that later writes are lost, and it deletes none of the rebuilt disks.
 
 A poll still accepts an incarnation that the record has never seen, from exactly the recorded voters. A restored control group can lack the permission, and refusing would leave
 no command that ends the outage. So data nodes of the previous release keep forming by themselves until they are upgraded.
@@ -31,5 +31,5 @@ no name for 4.5 s. A data group that had lost its volumes at the same time forme
 After a reboot it looks like the group of a new cluster, and can form. A creation does not wait, because every new cluster would; it needs a data group that has formed from empty disks in the same seconds, and does not end the check. If every data group that
 has partitions is down, nothing can tell the control group from a new one. Its nodes replace their sync markers, so hosts that have not rebooted need `accept-restore` when their volumes return.
 
-**Tests.** `TestGroupWithoutItsVolumesWaitsForThem`, `TestDisksFromBeforeRebuildAreKeptAndNeverServe`, `TestControlGroupWithoutItsVolumesDeniesNoPartition` and
+**Tests.** `TestGroupWithoutItsVolumesWaitsForThem`, `TestDisksFromBeforeRebuildAreKeptAndWait`, `TestControlGroupWithoutItsVolumesDeniesNoPartition` and
 `TestRebuildPermitsOneIncarnationAcrossLeaderChanges`.

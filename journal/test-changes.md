@@ -172,9 +172,6 @@ An emptied group [waits for `group rebuild`](group-rebuild.md). These tests now 
 `TestGroupIsRebuiltAfterEmptyNodesHaveRunBesideItsSurvivor`, `TestGroupIsRebuiltAfterEmptyNodesHaveAdoptedARestore`, `TestRecoveriesUnderMovesMixNoHistories`
 and the test in deploymenttest/lost_quorum_test.go.
 
-`TestRecoveriesUnderMovesMixNoHistories` also no longer restores a backup from before its rebuild, which `accept-restore` now refuses.
-`TestDisksFromBeforeRebuildAreKeptAndNeverServe` checks that refusal.
-
 ## The record check and the check of a write's inputs
 
 [record-check.md](record-check.md) and [write-input-check.md](write-input-check.md) have the designs.

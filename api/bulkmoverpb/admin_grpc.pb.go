@@ -224,7 +224,7 @@ type AdminClient interface {
 	// quarantines its copies of the partitions that have moved away or been dropped since.
 	AcceptRestore(ctx context.Context, in *AcceptRestoreRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	// RebuildGroup lets the voters of a data group, which must be running with empty disks, form it again without its
-	// partitions. The group's earlier disks never serve again.
+	// partitions. The group's earlier disks then count as old, and serve only after AcceptRestore.
 	RebuildGroup(ctx context.Context, in *RebuildGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
@@ -492,7 +492,7 @@ type AdminServer interface {
 	// quarantines its copies of the partitions that have moved away or been dropped since.
 	AcceptRestore(context.Context, *AcceptRestoreRequest) (*GroupStatus, error)
 	// RebuildGroup lets the voters of a data group, which must be running with empty disks, form it again without its
-	// partitions. The group's earlier disks never serve again.
+	// partitions. The group's earlier disks then count as old, and serve only after AcceptRestore.
 	RebuildGroup(context.Context, *RebuildGroupRequest) (*GroupStatus, error)
 	ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error)
 	RemoveNode(context.Context, *RemoveNodeRequest) (*GroupStatus, error)

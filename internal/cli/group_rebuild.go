@@ -18,7 +18,8 @@ func newGroupRebuildCommand() *cobra.Command {
 		Long: `Let a data group start again without its partitions. First start all of its voters with empty data directories.
 They wait for this command, because their volumes may only be unmounted.
 
-The group's earlier disks can never serve again. If they return, "bulkmover node export" saves their partitions.
+The group's earlier disks then count as old. If they return, "bulkmover node export" saves their partitions, and
+"bulkmover group accept-restore" goes back to them, without what the rebuilt group has received.
 Afterwards, drop, create and import each partition that "bulkmover partition list" marks as unavailable.`,
 		Example: "  bulkmover group rebuild 2 --yes",
 		Args:    requireArguments("GROUP"),

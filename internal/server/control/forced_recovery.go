@@ -176,9 +176,6 @@ func (s *session) beginForcedRecovery(groupID, previousCount uint64, restoredNod
 			groupID)
 	}
 	incarnation := slices.Collect(maps.Keys(incarnations))[0]
-	if err := checkNotSuperseded(progress, incarnation); err != nil {
-		return err
-	}
 	// Restored records have forgotten later counts, which an absent node can still have. The clock supplies an unused one.
 	restoreCount = max(restoreCount+1, uint64(max(0, time.Now().Unix())))
 	resetProgress(progress, incarnation, restoreCount)

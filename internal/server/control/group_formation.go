@@ -66,8 +66,8 @@ func describeRebuildWait(groupID uint64) string {
 // checkNotSuperseded refuses the disks of an incarnation that a rebuild has replaced.
 func checkNotSuperseded(progress *clusterpb.GroupProgress, incarnation uint64) error {
 	if slices.Contains(progress.SupersededIncarnations, incarnation) {
-		return bulkmoverpb.NewInvalid("the disks of group %d are from before its rebuild, and can never serve again; "+
-			"'bulkmover node export' saves their partitions", progress.Group)
+		return bulkmoverpb.NewInvalid("the disks of group %d are from before its rebuild, and serve only after "+
+			"'bulkmover group accept-restore'; 'bulkmover node export' saves their partitions", progress.Group)
 	}
 	return nil
 }
@@ -109,7 +109,7 @@ func (s *session) describeFormationConflict(target *group, status *bulkmoverpb.G
 }
 
 // RebuildGroup lets the voters of a data group, which run with empty disks, form it again. It returns once the group
-// serves. The group's earlier disks never serve again.
+// serves. The group's earlier disks then count as old.
 func (s *Service) RebuildGroup(
 	ctx context.Context, request *bulkmoverpb.RebuildGroupRequest,
 ) (*bulkmoverpb.GroupStatus, error) {

@@ -126,8 +126,6 @@ func (s *recoverySequence) runRound(round, rebuildRound int) {
 		s.applyToNodes(s.StartNode, s.memberIDs...)
 		s.rebuildGroup(sourceGroup)
 		s.waitUntilCurrent(sourceGroup)
-		// The disks from before a rebuild cannot be restored; see TestDisksFromBeforeRebuildAreKeptAndNeverServe.
-		s.backups = nil
 	} else {
 		backup = s.backups[s.random.IntN(len(s.backups))]
 		abandonedIDs = s.restoreBackup(backup)

@@ -72,7 +72,7 @@ func TestGroupWithoutItsVolumesWaitsForThem(t *testing.T) {
 	records.checkRecords(sourceGroup)
 }
 
-func TestDisksFromBeforeRebuildAreKeptAndNeverServe(t *testing.T) {
+func TestDisksFromBeforeRebuildAreKeptAndWait(t *testing.T) {
 	c := startCluster(t)
 	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "old")
@@ -92,7 +92,6 @@ func TestDisksFromBeforeRebuildAreKeptAndNeverServe(t *testing.T) {
 	c.requireSilence(records.partition, nodes[0])
 	c.swapVolumes(nodes[1:]...)
 	c.waitUntilFenced("disk", nodes...)
-	c.requireCommandFailure("before its rebuild", "group accept-restore %d --yes", sourceGroup)
 	c.requireSilence(records.partition, nodes...)
 
 	c.swapVolumes(nodes...)
@@ -109,6 +108,22 @@ func TestDisksFromBeforeRebuildAreKeptAndNeverServe(t *testing.T) {
 	c.applyToNodes(c.StartNode, nodes...)
 	c.waitForConflict("group rebuild")
 	c.requireNoLog(nodes...)
+}
+
+func TestAcceptedRestoreUndoesAMistakenRebuild(t *testing.T) {
+	c := startCluster(t)
+	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "value")
+	c.waitUntilCurrent(sourceGroup)
+	c.waitUntilRecorded(nodes...)
+	c.swapVolumes(nodes...)
+	c.rebuildGroup(sourceGroup)
+	c.waitUntilCurrent(sourceGroup)
+
+	c.swapVolumes(nodes...)
+	c.waitUntilFenced("disk", nodes...)
+	c.runCommand("group accept-restore %d --yes", sourceGroup)
+	records.checkRecords(sourceGroup)
 }
 
 func (c *testCluster) exportPartition(dataDirectory, name string) (string, error) {
