@@ -31,6 +31,8 @@ type mockNode struct {
 	counts   sync.Map // method name -> *atomic.Int64
 	// These are the answer to GetWritePosition, which does not reach handler.
 	writePosition atomic.Uint64
+	// isEarlierRelease makes the node lack GetWritePosition and GetSequenceNumber.
+	isEarlierRelease atomic.Bool
 	// isControlNode makes the node refuse every KV call, so that no search mistakes it for the owner of a partition.
 	isControlNode atomic.Bool
 }
@@ -112,6 +114,9 @@ func (n *mockNode) callHandler(ctx context.Context, method string, request any) 
 	n.getCounter(method).Add(1)
 	if partition, _ := bulkmoverpb.ValidateRequest(request); partition != "" && n.isControlNode.Load() {
 		return refuseWith(bulkmoverpb.Refusal_REASON_MOVED, nil)(ctx, request)
+	}
+	if n.isEarlierRelease.Load() && (method == "GetWritePosition" || method == "GetSequenceNumber") {
+		return bulkmoverpb.UnimplementedKVServer{}.GetWritePosition(ctx, nil)
 	}
 	if method == "GetWritePosition" {
 		return &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}, nil

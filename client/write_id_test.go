@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"testing"
 
@@ -121,6 +123,30 @@ func TestFencedBatchKeepsItsIDWhenTheFenceChanges(t *testing.T) {
 		})
 		requireSuccess(t, writer.Batch(newTestContext(t), []*bulkmoverpb.Mutation{{Key: testKey}}))
 		recorder.requireOneWrite(t)
+	})
+}
+
+// Such a node ignores a write's ID and a sequence number, so a repeated request would apply twice.
+func TestNodeOfAnEarlierReleaseReceivesNoWrite(t *testing.T) {
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		for _, node := range slices.Concat(cluster.control.nodes, cluster.source.nodes) {
+			node.isEarlierRelease.Store(true)
+		}
+		c, ctx := newTestClient(t, cluster.control.getAddresses()), newTestContext(t)
+		_, suppliedIDError := bulkmoverpb.NewKVClient(c).Put(ctx, &bulkmoverpb.PutRequest{
+			Partition: testPartition, Key: testKey, WriteId: &bulkmoverpb.WriteID{Nonce: make([]byte, bulkmoverpb.NonceBytes)},
+		})
+		_, createError := c.Admin().CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: testPartition, Group: 1})
+		_, dropError := c.Admin().DropPartition(ctx, &bulkmoverpb.PartitionRequest{Name: testPartition})
+		for index, err := range []error{putTestKey(t, c), putTestKey(t, c), suppliedIDError, createError, dropError} {
+			if err == nil || errors.Is(err, ErrOutcomeUnknown) {
+				t.Errorf("call %d returned %v; expected a definite failure", index, err)
+			}
+		}
+		requireCallCount(t, cluster.source, "Put", 0)
+		requireCallCount(t, cluster.control, "CreatePartition", 0)
+		requireCallCount(t, cluster.control, "DropPartition", 0)
 	})
 }
 

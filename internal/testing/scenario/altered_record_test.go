@@ -1,15 +1,18 @@
 package scenario
 
 import (
+	"context"
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 const wrongRecordsMessage = "the records differ from the store's digest, and will be copied again"
@@ -67,6 +70,33 @@ func TestSourceKeepsItsCopyUntilAnAlteredValueIsFound(t *testing.T) {
 		t.Fatalf("the source released its copy while node %d had an altered value", alteredID)
 	}
 	c.checkReplicas(records.partition, destinationGroup)
+}
+
+// A bit that flips in an exporter's memory, after it has hashed the record, reaches every destination replica.
+// See journal/record-check.md.
+func TestKnownIssueValueAlteredInEveryReplicaStopsItsPartition(t *testing.T) {
+	const repairTimeout = 5 * time.Second
+	c, members := startCluster(t), listInitialMembers(destinationGroup)
+	records := c.newDamageRecordSet()
+	moveID := c.startReadyMove(records.partition, destinationGroup)
+	for _, nodeID := range members {
+		c.waitUntil(func() error {
+			keyCount := c.getStoreState(nodeID, records.partition).GetSummary().GetKeyCount()
+			return checkCondition(keyCount == damageRecordCount, "node %d has %d keys", nodeID, keyCount)
+		})
+		c.alterRecord(nodeID, formatRecordKey(500))
+	}
+	c.releaseMove(moveID)
+	for _, nodeID := range members {
+		c.waitForLogMessage(nodeID, wrongRecordsMessage)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), repairTimeout)
+	defer cancel()
+	_, _, err := c.client.Get(ctx, records.partition, []byte(formatRecordKey(0)))
+	knownissue.ExpectFailure(t, err)
+	if !c.getMove(moveID).Progress.SourceRetained {
+		t.Error("the source has released the only copy of the altered record")
+	}
 }
 
 func TestMoveNeverDeliversAnAlteredValue(t *testing.T) {

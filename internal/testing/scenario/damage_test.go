@@ -48,7 +48,16 @@ func (c *testCluster) damagePattern(nodeID uint64, pattern []byte) {
 // damageRecordAfterWrite kills the nodes, and damages a record in their tables. It leaves a committed write that needs
 // the record in their logs, as if the damage had occurred between the write's commit and its flush.
 func (s *recordSet) damageRecordAfterWrite(index int, nodeIDs ...uint64) {
-	c, key := s.cluster, formatRecordKey(index)
+	s.cluster.t.Helper()
+	s.leaveWritesUnapplied(func() { s.putRecord(formatRecordKey(index), s.values[formatRecordKey(index)]) }, nodeIDs...)
+	for _, nodeID := range nodeIDs {
+		s.damageRecord(nodeID, index)
+	}
+}
+
+// leaveWritesUnapplied kills the nodes after write. Its writes are then in their logs, and not in their stores.
+func (s *recordSet) leaveWritesUnapplied(write func(), nodeIDs ...uint64) {
+	c := s.cluster
 	c.t.Helper()
 	storeID := c.getStoreReport(c.getNode(nodeIDs[0]).Group, &clusterpb.WatchStoreRequest{Partition: s.partition}).GetPartition().GetStoreId()
 	backupDirectory := c.t.TempDir()
@@ -61,7 +70,7 @@ func (s *recordSet) damageRecordAfterWrite(index int, nodeIDs ...uint64) {
 		c.requireNoError(os.CopyFS(backupPath, os.DirFS(storePath)))
 	}
 	c.applyToNodes(c.StartNode, nodeIDs...)
-	s.putRecord(key, s.values[key])
+	write()
 	version := c.getPartition(s.partition).Version
 	for _, nodeID := range nodeIDs {
 		c.waitForVersion(nodeID, s.partition, version)
@@ -70,7 +79,6 @@ func (s *recordSet) damageRecordAfterWrite(index int, nodeIDs ...uint64) {
 	for _, nodeID := range nodeIDs {
 		storePath, backupPath := getPaths(nodeID)
 		c.requireNoError(errors.Join(os.RemoveAll(storePath), os.CopyFS(storePath, os.DirFS(backupPath))))
-		s.damageRecord(nodeID, index)
 	}
 }
 

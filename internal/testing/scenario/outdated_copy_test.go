@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -90,4 +91,41 @@ func TestRepairNamesTheOutdatedCopyThatNoLogReachesBackTo(t *testing.T) {
 	for _, nodeID := range listPeers(outdatedID) {
 		c.waitForLogText(nodeID, "this replica's log continues only from index")
 	}
+}
+
+// The voters have applied the later commands, so they must queue them again. The move continues from the replayed store.
+func TestOutdatedCopyRestoresStoresThatAreLostDuringAMove(t *testing.T) {
+	c, members := startCluster(t, "--scrub-interval", "1s"), listInitialMembers(sourceGroup)
+	records, outdatedID := c.newDamageRecordSet(), members[0]
+	c.truncateLogs(c.newRecordSet("other", sourceGroup))
+	c.waitForDurablePattern([]byte(records.values[formatRecordKey(damageRecordCount-1)][:32]))
+	restoreDisk := c.backUpDisk(outdatedID)
+	c.runCommand("partition drop other --yes")
+	records.putRandomRecords(0, 100, 1)
+	records.deleteRecords(50, 150, 2)
+	c.checkReplicas(records.partition, sourceGroup)
+	moveID := c.startReadyMove(records.partition, destinationGroup)
+	records.putRecord("last", "value")
+	c.waitUntilCurrent(sourceGroup)
+	c.waitUntilPeersRecordLog(outdatedID)
+	c.applyToNodes(c.KillNode, outdatedID)
+	restoreDisk()
+	for _, nodeID := range members[1:] {
+		c.waitUntil(func() error {
+			paths := c.listFiles(nodeID, "stores/*")
+			return checkCondition(len(paths) == 1, "node %d has the stores %q", nodeID, paths)
+		})
+		// A rename is atomic, and the running node can create files.
+		c.requireNoError(os.Rename(c.listFiles(nodeID, "stores/*")[0], filepath.Join(t.TempDir(), "lost")))
+	}
+	for _, nodeID := range members[1:] {
+		c.waitForLogText(nodeID, "repair started")
+	}
+	c.applyToNodes(c.StartNode, outdatedID)
+
+	c.waitForRecord(records, "last")
+	records.putRecord("later", "value")
+	c.finishMove(moveID)
+	records.checkRecords(destinationGroup)
+	c.checkReplicas(records.partition, destinationGroup)
 }
