@@ -29,6 +29,9 @@ the sums themselves therefore costs a scan, and not a full copy. The same counte
   any one position, kept it there, so a move's source kept its copy and no other store was scrubbed. The steps are now planned when the check begins, and a range that has grown is split
   again only into half as many parts as its parent. A fixed plan alone would scan three days of slow appends at one snapshot.
 - **The end of a check was not durable.** After a restart, the next pass of an idle store had the same start index, resumed the stored sums, and skipped most records.
+- **Open: a record that is altered in every replica stops its partition** (`TestKnownIssueValueAlteredInEveryReplicaStopsItsPartition`). One bit that flips in an exporter, after the record's hash,
+  reaches all three. Each then waits for a peer that has the right records. Nothing is deleted, but a replica that had begun a full copy needs `node export --superseded`. A repair could take the
+  source's copy and add the keys of the change index, as a range repair does. That is not built.
 
 ## Related cases
 

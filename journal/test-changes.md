@@ -201,3 +201,22 @@ This section is by the model that made the changes. A forced recovery [keeps the
 | `TestRestoredGroupIsFencedUntilAccepted`, `TestOtherGroupOfAMoveExposesARollbackThatTheControlGroupMissed`, `TestSequenceOfRestoresMixesNoHistories` | They run `partition discard-copy`, and then require the same number of stores. |
 | `TestAcceptedSourceGivesUpAPartitionWhoseCommitItHasLost` | It waits for the quarantine instead of the deletion. The source still may never serve. |
 | `TestCommitThatAppliesAfterTheRestoreOfItsDestinationIsReverted`, `TestSourceCopyIsReleasedAfterARestoredDestinationHasForgottenTheLaterMove`, `requireRestorePending` | Each runs a whole round of the reconciler where it called one rule. The assertions are the same. |
+
+## Review of the changes for snapshots, outdated copies, the record check, write inputs and earlier programs
+
+This is a model-labelled review, by a model that wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| The three deleted tests of the client's fallbacks | Weaker: nothing checked that such a node receives no write. `TestNodeOfAnEarlierReleaseReceivesNoWrite` now does. |
+| `TestBlockDamagedInEveryReplicaIsRestoredFromTheSource`, `TestReplicasWithDifferentDamagedBlocksRestoreEachOther` | Weaker: their writes no longer stop every replica. `TestStoppedReplicasRestoreABlockFromTheSource` and `TestReplicasThatStopAtDifferentWritesRestoreEachOther` restore that case. |
+| The three tests that now use `damageRecordAfterWrite` | As strict. The write still stops the replicas. |
+| `TestFirstBatchesCarryTheFenceOfTheWritersCreation` | As strict for present writers: an `AdvanceFence` without a hold always makes a new fence, and only shared fences are adopted. |
+| `batchHoldingProxy`, which now forwards `GetWritePosition` | No check changed. |
+| `TestLearnerWithTheOnlyStoreIsNotRemoved`, `TestScrubResumesAfterPowerLoss` | As strict. |
+| The example's tests of group identity | As strict for the token. The deleted ones tested deleted code. |
+| `TestKnownIssueKeptCopyCannotEvictDamagedWriteResults`, deleted | The behavior remains. It needs a block that no replica has, which is outside the promise. |
+| The other expected failures that were replaced or deleted | Each is now a regression test, or the assumption about memory. |
+
+With its fix disabled, a test failed for each of these: the export's snapshot, the outdated exporter, the record check, the check of a write's inputs, the cluster ID,
+the directory mode, and the group token.
