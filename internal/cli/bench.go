@@ -14,6 +14,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/benchmark"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
 // benchClusterFlags are the flags that "bench" and "bench traffic" share.
@@ -36,7 +37,7 @@ func addBenchClusterFlags(
 	addCertificatesFlag(cmd, &config.CertificateDirectory)
 	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS in a local cluster, which ignores --certs")
 	flags.StringVar(&config.Profile, "profile", "native",
-		"the limits of a local cluster's nodes: native, reference, cold or slow")
+		"the limits of a local cluster's nodes: "+faultinject.ProfileNames)
 	flags.IntVar(&f.groupCount, "groups", defaultGroupCount, "use data groups 1 to `N`")
 	flags.UintSliceVar(&f.groupIDs, "group-ids", nil, "use the data groups `G,...` of an existing cluster")
 	flags.StringVar(&config.ParentDirectory, "dir", "",

@@ -50,7 +50,7 @@ Arguments after -- are passed to every node.`,
 	flags.IntVar(&config.BasePort, "base-port", defaultBasePort,
 		"group G listens on `P`+10G+1 to P+10G+3 and serves HTTP 5 ports higher; 0 selects free ports")
 	flags.StringVar(&config.Profile, "profile", "",
-		"disk, network and core limits for every node: native, reference, cold or slow")
+		"disk, network and core limits for every node: native, reference, cold, slow or fast")
 	flags.BoolVar(&config.TLS, "tls", false, "use mutual TLS, with certificates in DIR/certs")
 	flags.BoolVar(&config.EnableFaults, "enable-faults", false,
 		"make every node watch the fault file DIR/node-ID.faults.json")

@@ -113,7 +113,7 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.IntVar(&config.LogChunkCount, "log-chunks", 0,
 		"for benchmarks: move data through the Raft log, with this many 1 MiB chunks in flight (1 to 16)")
 	flags.StringVar(&faults.Profile, "profile", "",
-		"for benchmarks: emulate the disk, network and cores of native, reference, cold or slow")
+		"for benchmarks: emulate the disk, network and cores of "+faultinject.ProfileNames)
 	flags.StringVar(&faults.FaultFile, "fault-file", "", "for tests: apply the faults that this file lists")
 	cmd.AddCommand(append(newNodeSubcommands(), newNodeExportCommand())...)
 	return cmd

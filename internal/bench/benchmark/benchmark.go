@@ -45,15 +45,12 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	}
 	defer func() { err = errors.Join(err, b.close()) }()
 
-	report = &Report{Version: reportVersion, Config: config}
+	report = &Report{Version: reportVersion, Config: config, Machine: b.describeMachine()}
 	if err := b.loadPartitions(ctx, slices.Concat(b.moving, b.others)); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, b.saveModels(slices.Concat(b.moving, b.others))) }()
 	if !config.SkipPreparation && config.RunCount > 0 {
-		if err := b.applyProfile(ctx); err != nil {
-			return nil, err
-		}
 		if report.Roofline, err = b.measureRoofline(ctx); err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
 // KillTarget names the node that a run kills or gives another fault, by its role in the first move.
@@ -133,8 +134,8 @@ func ListGroupIDs(groupCount int) []uint64 {
 func (c *ClusterConfig) isLocal() bool { return len(c.Endpoints) == 0 }
 
 func (c *ClusterConfig) validate(minGroupCount int) error {
-	if _, isLimited := profileLimits[c.Profile]; !isLimited && c.Profile != profileNative {
-		return fmt.Errorf("profile %q is not one of native, reference, cold or slow", c.Profile)
+	if c.Profile == "" || faultinject.ValidateProfile(c.Profile) != nil {
+		return fmt.Errorf("profile %q is not one of %s", c.Profile, faultinject.ProfileNames)
 	}
 	distinct := slices.Compact(slices.Sorted(slices.Values(c.GroupIDs)))
 	switch {

@@ -21,6 +21,12 @@ func evictFile(path string) error {
 	return nil
 }
 
+// isInMemory reports whether directory is on tmpfs.
+func isInMemory(directory string) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Statfs(directory, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
+}
+
 // createDirectFile creates a preallocated file that bypasses the page cache.
 func createDirectFile(path string, size int64) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL|unix.O_DIRECT, 0o600)

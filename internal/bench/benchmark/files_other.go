@@ -14,3 +14,5 @@ func evictFile(string) error {
 func createDirectFile(string, int64) (*os.File, error) {
 	return nil, errors.New("direct I/O needs Linux")
 }
+
+func isInMemory(string) bool { return false }

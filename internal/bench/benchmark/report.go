@@ -47,6 +47,7 @@ type Report struct {
 	MedianScore float64      `json:"median_score"`
 	MedianRate  float64      `json:"median_mb_per_second"`
 	Config      Config       `json:"config"`
+	Machine     *Machine     `json:"machine"`
 	Roofline    *Roofline    `json:"roofline"`
 	Runs        []*RunResult `json:"runs"`
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
 const (
@@ -22,13 +24,6 @@ const (
 	replicaCount     = 3
 )
 
-// profileLimits holds each limited profile's bytes per second, per node and direction.
-var profileLimits = map[string]struct{ disk, network float64 }{
-	"reference": {250 << 20, 2.5e9 / 8},
-	ProfileCold: {250 << 20, 2.5e9 / 8},
-	"slow":      {125 << 20, 1e9 / 8},
-}
-
 // Roofline is the highest rate at which one destination replica can receive stored bytes.
 type Roofline struct {
 	StoredRate float64 `json:"stored_mb_per_second"`
@@ -39,12 +34,17 @@ type Roofline struct {
 
 // measureRoofline returns nil if the hardware's limit is unknown.
 func (b *benchmark) measureRoofline(ctx context.Context) (*Roofline, error) {
-	if limits, isLimited := profileLimits[b.Profile]; isLimited {
-		return &Roofline{StoredRate: min(limits.disk,
-			limits.network) / 1e6, Method: "disk and network limits of profile " + b.Profile}, nil
+	if limits := faultinject.GetLimits(b.Profile); limits.DiskBytesPerSecond > 0 {
+		return &Roofline{
+			StoredRate: float64(min(limits.DiskBytesPerSecond, limits.NetworkBytesPerSecond)) / 1e6,
+			Method:     "disk and network limits of profile " + b.Profile,
+		}, nil
 	}
 	if b.local == nil {
 		return nil, nil
+	}
+	if err := b.waitUntilSettled(ctx); err != nil {
+		return nil, err
 	}
 	blockCount := int64(min(b.Size, maxCopyFileBytes)/copyBlockBytes + 1)
 	duration, err := measureFileCopy(ctx, b.directory, blockCount)

@@ -31,19 +31,28 @@ func formatMovingStream(moveIndex int) string {
 	return fmt.Sprintf("moving-%d", moveIndex+1)
 }
 
+// prepareRun gives every run the same start: no background work, and empty caches in a local cluster.
+func (b *benchmark) prepareRun(ctx context.Context) error {
+	if b.local == nil {
+		return b.waitUntilSettled(ctx)
+	}
+	if err := b.applyProfile(ctx); err != nil {
+		return err
+	}
+	if err := b.waitUntilSettled(ctx); err != nil {
+		return err
+	}
+	return EvictDirectory(b.directory)
+}
+
 // performRun returns a result if the measurement finished, even if a later check failed.
 func (b *benchmark) performRun(ctx context.Context, index int, roofline *Roofline) (*RunResult, error) {
 	if b.RunCount > 1 {
 		b.printf("Run %d of %d", index+1, b.RunCount)
 	}
 	if !b.SkipPreparation {
-		if err := b.waitUntilSettled(ctx); err != nil {
+		if err := b.prepareRun(ctx); err != nil {
 			return nil, err
-		}
-		if b.local != nil {
-			if err := EvictDirectory(b.directory); err != nil {
-				return nil, err
-			}
 		}
 	}
 	r := &run{benchmark: b, index: index, result: &RunResult{Number: index + 1}}

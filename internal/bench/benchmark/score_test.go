@@ -239,7 +239,7 @@ func TestIntervalsAreComparedWithTheFirst(t *testing.T) {
 
 func TestValidateNamesTheInvalidSetting(t *testing.T) {
 	for expectedText, change := range map[string]func(*Config){
-		`profile "fast"`:  func(c *Config) { c.Profile = "fast" },
+		`profile "rapid"`: func(c *Config) { c.Profile = "rapid" },
 		`shape "round"`:   func(c *Config) { c.Shape = "round" },
 		"distinct":        func(c *Config) { c.GroupIDs = []uint64{1, 1} },
 		"groups are []":   func(c *Config) { c.GroupIDs = nil },

@@ -53,6 +53,7 @@ func (b *textBuilder) addStreamErrors(streams map[string]*workload.StreamResult)
 func (r *Report) FormatText() string {
 	b := newTextBuilder()
 	b.addLine("profile %s, shape %s, seed %d", r.Config.Profile, r.Config.Shape, r.Config.Seed)
+	b.addMachine(r.Machine)
 	if r.Roofline != nil {
 		b.addLine("roofline: %.0f stored MB/s (%s)", r.Roofline.StoredRate, r.Roofline.Method)
 	}

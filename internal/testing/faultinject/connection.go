@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// connectionQueueBytes is the most that one connection adds to a bandwidth queue. It stands for
-	// the kernel's per-socket limit on a device queue.
-	connectionQueueBytes = 256 << 10
+	// One connection adds to a bandwidth queue at most minConnectionQueueBytes or, on a faster link, the bytes of
+	// connectionQueueDuration. They stand for the kernel's per-socket limit on a device queue, which grows likewise.
+	minConnectionQueueBytes = 256 << 10
+	connectionQueueDuration = 800 * time.Microsecond
 	// closeTimeout bounds the delivery of the bytes that were written before Close.
 	closeTimeout = time.Second
 )
@@ -65,11 +66,20 @@ func (i *Injector) newConnection(socket net.Conn, identify func() (*preamble, io
 	return c
 }
 
+// getLinkBytes returns the bytes that the profile's link transfers in duration.
+func (c *limitedConnection) getLinkBytes(duration time.Duration) int {
+	return int(duration.Seconds() * float64(c.injector.profile.networkBytesPerSecond))
+}
+
+func (c *limitedConnection) getQueueLimitBytes() int {
+	return max(minConnectionQueueBytes, c.getLinkBytes(connectionQueueDuration))
+}
+
 func (c *limitedConnection) receiveSegments(input io.Reader) error {
-	bandwidthDelayBytes := int(c.link.delay.Seconds() * float64(c.injector.profile.networkBytesPerSecond))
+	limitBytes := c.getQueueLimitBytes() + c.getLinkBytes(c.link.delay)
 	buffer := segmentBuffers.Get().(*segmentBuffer)
 	for {
-		if _, err := c.inbound.waitForSpace(connectionQueueBytes + bandwidthDelayBytes); err != nil {
+		if _, err := c.inbound.waitForSpace(limitBytes); err != nil {
 			return err
 		}
 		byteCount, err := input.Read(buffer[:])
@@ -161,7 +171,7 @@ func (c *limitedConnection) Write(data []byte) (byteCount int, err error) {
 		c.hasOversizedWrite.Store(true)
 	}
 	for part := range slices.Chunk(data, segmentBytes) {
-		isEmpty, err := c.outbound.waitForSpace(connectionQueueBytes)
+		isEmpty, err := c.outbound.waitForSpace(c.getQueueLimitBytes())
 		if err != nil {
 			return byteCount, err
 		}

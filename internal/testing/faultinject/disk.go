@@ -86,6 +86,7 @@ func (l *limitedFS) wrapFile(name string, file vfs.File, err error) (vfs.File, e
 	}
 	if info, err := file.Stat(); err == nil && !info.IsDir() {
 		wrapped.allocatedBytes = roundUpToPage(info.Size())
+		wrapped.memoryInode = getMemoryInode(wrapped.descriptor)
 	}
 	return wrapped, nil
 }
@@ -95,6 +96,8 @@ type limitedFile struct {
 	injector   *Injector
 	descriptor uintptr
 	path       string
+	// memoryInode is 0 unless the file is on tmpfs.
+	memoryInode uint64
 
 	mutex sync.Mutex
 	// offset is the position of Read and Write.
@@ -109,7 +112,7 @@ type limitedFile struct {
 }
 
 func (f *limitedFile) Read(data []byte) (int, error) {
-	byteCount, err := f.chargeRead(func() (int, error) { return f.File.Read(data) })
+	byteCount, err := f.chargeRead(f.advanceOffset(0), func() (int, error) { return f.File.Read(data) })
 	f.advanceOffset(byteCount)
 	return byteCount, err
 }
@@ -122,31 +125,54 @@ func (f *limitedFile) ReadAt(data []byte, offset int64) (int, error) {
 			continue
 		}
 	}
-	return f.chargeRead(func() (int, error) { return f.File.ReadAt(data, offset) })
+	return f.chargeRead(offset, func() (int, error) { return f.File.ReadAt(data, offset) })
 }
 
-// Prefetch waits for its reads, because the reads that follow are cache hits and do not wait.
+// Prefetch waits for its reads on a real device, because the reads that follow are cache hits and do not wait. On
+// tmpfs it only queues them, as readahead does.
 func (f *limitedFile) Prefetch(offset, length int64) error {
-	_, err := f.chargeRead(func() (int, error) { return 0, f.File.Prefetch(offset, length) })
+	if f.memoryInode == 0 {
+		_, err := f.chargeRead(offset, func() (int, error) { return 0, f.File.Prefetch(offset, length) })
+		return err
+	}
+	info, err := f.Stat()
+	if err == nil {
+		f.loadPages(time.Now(), offset, min(length, info.Size()-offset))
+	}
 	return err
 }
 
-func (f *limitedFile) chargeRead(read func() (int, error)) (byteCount int, err error) {
+func (f *limitedFile) chargeRead(offset int64, read func() (int, error)) (byteCount int, err error) {
 	start := time.Now()
-	var deviceBytes int64
-	if f.descriptor != vfs.InvalidFd && hasReadAccounting() {
-		deviceBytes = measureDeviceReads(func() { byteCount, err = read() })
-	} else {
+	var request reservation
+	switch {
+	case f.memoryInode != 0 && !isDirect(f.descriptor):
 		byteCount, err = read()
-		deviceBytes = int64(byteCount)
+		request = f.loadPages(start, offset, int64(byteCount))
+	case f.memoryInode == 0 && f.descriptor != vfs.InvalidFd && hasReadAccounting():
+		request = f.reserveRead(start, measureDeviceReads(func() { byteCount, err = read() }))
+	default:
+		byteCount, err = read()
+		request = f.reserveRead(start, int64(byteCount))
 	}
-	if deviceBytes > 0 {
-		if profile := f.injector.profile; profile.diskReadsPerSecond > 0 {
-			deviceBytes = max(deviceBytes, int64(profile.diskBytesPerSecond/profile.diskReadsPerSecond))
-		}
-		f.injector.diskReads.waitFor(f.reserveDisk(&f.injector.diskReads, start, deviceBytes))
-	}
+	f.injector.diskReads.waitFor(request)
 	return byteCount, err
+}
+
+// loadPages queues a read of the pages in a byte range that the page cache model lacks.
+func (f *limitedFile) loadPages(now time.Time, offset, length int64) reservation {
+	return f.injector.pageCache.addRange(f.memoryInode, offset, length,
+		func(absentBytes int64) reservation { return f.reserveRead(now, absentBytes) })
+}
+
+func (f *limitedFile) reserveRead(now time.Time, deviceBytes int64) reservation {
+	if deviceBytes == 0 {
+		return reservation{}
+	}
+	if profile := f.injector.profile; profile.diskReadsPerSecond > 0 {
+		deviceBytes = max(deviceBytes, int64(profile.diskBytesPerSecond/profile.diskReadsPerSecond))
+	}
+	return f.reserveDisk(&f.injector.diskReads, now, deviceBytes)
 }
 
 func (f *limitedFile) reserveDisk(queue *rateQueue, now time.Time, byteCount int64) reservation {
@@ -179,10 +205,17 @@ func (f *limitedFile) chargeWrite(offset int64, length int, write func() (int, e
 		return 0, err
 	}
 	if f.descriptor != vfs.InvalidFd && isDirect(f.descriptor) {
+		if f.memoryInode != 0 {
+			f.injector.pageCache.removeRange(f.memoryInode, offset, int64(length))
+		}
 		defer f.injector.diskWrites.waitFor(f.reserveDisk(&f.injector.diskWrites, time.Now(), int64(length)))
 		return write()
 	}
 	byteCount, err := write()
+	if f.memoryInode != 0 {
+		f.injector.pageCache.addRange(f.memoryInode, offset, int64(byteCount),
+			func(int64) reservation { return reservation{} })
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.dirtyBytes += int64(byteCount)

@@ -2,6 +2,8 @@ package faultinject
 
 import (
 	"errors"
+	"io"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -95,4 +97,33 @@ func BenchmarkLogSync(b *testing.B) {
 			b.ReportMetric(float64(injector.diskWrites.reservedBytes)/(1<<20)/b.Elapsed().Seconds(), "disk-MiB/s")
 		})
 	}
+}
+
+func TestFilesInMemoryAreChargedAsBehindPageCache(t *testing.T) {
+	const fileBytes = 1 << 20
+	directory, err := os.MkdirTemp("/dev/shm", "faultinject-")
+	if err != nil {
+		t.Skipf("needs tmpfs: %v", err)
+	}
+	defer os.RemoveAll(directory)
+	path := filepath.Join(directory, "file")
+	readFile := func(injector *Injector, flags int, expectedBytes int64) {
+		t.Helper()
+		file, err := injector.WrapFS(vfs.Default).Open(path)
+		requireNoError(t, err)
+		defer file.Close()
+		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, flags); err != nil {
+			t.Skipf("tmpfs refuses flags %#x: %v", flags, err)
+		}
+		requireNoError(t, file.Prefetch(fileBytes/2, 10*fileBytes))
+		_, err = io.Copy(io.Discard, file)
+		requireNoError(t, err)
+		expectReservedBytes(t, &injector.diskReads, expectedBytes)
+	}
+	writer, restarted := newTestInjector(t, Config{}), newTestInjector(t, Config{})
+	requireNoError(t, createFile(t, writer.WrapFS(vfs.Default), path, fileBytes).Close())
+	readFile(writer, 0, 0)
+	readFile(restarted, 0, fileBytes)
+	readFile(restarted, 0, fileBytes)
+	readFile(restarted, unix.O_DIRECT, 2*fileBytes)
 }

@@ -10,8 +10,12 @@
 //
 // A read is charged the bytes that the kernel fetched from the real device for it, readahead
 // included, so a page cache hit is free. The host's page cache may be larger than a real node's:
-// evict the data before a measurement. Nothing is charged on tmpfs. Where the kernel has no
-// per-thread I/O accounting, or a file has no descriptor, every byte read is charged.
+// evict the data before a measurement. Where the kernel has no per-thread I/O accounting, or a
+// file has no descriptor, every byte read is charged.
+//
+// A file on tmpfs has no device, so a model of the page cache decides instead. It is empty when the
+// node starts. Buffered reads, buffered writes and prefetches fill it, and direct I/O bypasses it. It
+// reads ahead only when asked to by Prefetch.
 //
 // # Network
 //
@@ -24,58 +28,18 @@ package faultinject
 
 import (
 	"cmp"
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // Config selects a node's limits.
 type Config struct {
 	NodeID, Group uint64
-	// Profile is "", "native", "reference", "cold" or "slow".
+	// Profile is empty, or one of ProfileNames.
 	Profile string
 	// FaultFile is the path that WriteFaults writes; empty disables faults. It need not exist.
 	FaultFile string
-}
-
-// profile is a node's hardware. A zero field is no limit.
-type profile struct {
-	diskBytesPerSecond uint64
-	// diskReadsPerSecond limits small reads: each occupies the disk for at least its share of a second.
-	diskReadsPerSecond    uint64
-	syncDelay             time.Duration
-	networkBytesPerSecond uint64
-	// Round trips to a node of the same group and of another group.
-	intraGroupRoundTrip, interGroupRoundTrip time.Duration
-	coreCount                                int
-}
-
-var profiles = map[string]profile{
-	"":       {},
-	"native": {},
-	"reference": {
-		diskBytesPerSecond: 250 << 20, syncDelay: time.Millisecond, networkBytesPerSecond: 2.5e9 / 8,
-		intraGroupRoundTrip: 2 * time.Millisecond, interGroupRoundTrip: 2 * time.Millisecond, coreCount: 4,
-	},
-	"cold": {
-		diskBytesPerSecond: 250 << 20, syncDelay: time.Millisecond, networkBytesPerSecond: 2.5e9 / 8,
-		intraGroupRoundTrip: 2 * time.Millisecond, interGroupRoundTrip: 2 * time.Millisecond, coreCount: 4,
-		diskReadsPerSecond: 6000,
-	},
-	"slow": {
-		diskBytesPerSecond: 125 << 20, syncDelay: 5 * time.Millisecond, networkBytesPerSecond: 1e9 / 8,
-		intraGroupRoundTrip: 2 * time.Millisecond, interGroupRoundTrip: 20 * time.Millisecond, coreCount: 2,
-	},
-}
-
-// ValidateProfile returns an error unless name is a valid Config.Profile.
-func ValidateProfile(name string) error {
-	if _, found := profiles[name]; !found {
-		return fmt.Errorf("unknown profile %q; the profiles are native, reference, cold and slow", name)
-	}
-	return nil
 }
 
 // Injector holds one node's queues and faults. It is safe for concurrent use.
@@ -86,6 +50,7 @@ type Injector struct {
 	diskReads, diskWrites rateQueue
 	ingress, egress       rateQueue
 	space                 diskSpace
+	pageCache             *pageCache
 	// volatileDisk is nil unless the node started with Faults.VolatileDisk.
 	volatileDisk *volatileDisk
 
@@ -115,6 +80,7 @@ func New(config Config) (*Injector, error) {
 		return nil, err
 	}
 	i := &Injector{config: config, profile: profiles[config.Profile], closed: make(chan struct{})}
+	i.pageCache = newPageCache(cmp.Or(i.profile.pageCacheBytes, defaultPageCacheBytes))
 	i.applyFaults(Faults{})
 	if config.FaultFile != "" {
 		if err := i.startWatcher(); err != nil {

@@ -71,7 +71,7 @@ func TestProfileSetsCoreCount(t *testing.T) {
 }
 
 func TestNewRejectsInvalidInput(t *testing.T) {
-	if _, err := New(Config{Profile: "fast"}); err == nil || !strings.Contains(err.Error(), `"fast"`) {
+	if _, err := New(Config{Profile: "rapid"}); err == nil || !strings.Contains(err.Error(), `"rapid"`) {
 		t.Errorf("error = %v; expected one that names the profile", err)
 	}
 	for content, expected := range map[string]string{

@@ -157,7 +157,7 @@ func TestCloseInterruptsBlockedReadAndWrite(t *testing.T) {
 	if err := <-readResult; !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Read error = %v; expected net.ErrClosed", err)
 	}
-	if byteCount := <-writtenBytes; byteCount > connectionQueueBytes+segmentBytes {
+	if byteCount := <-writtenBytes; byteCount > minConnectionQueueBytes+segmentBytes {
 		t.Errorf("a blocked connection accepted %d bytes", byteCount)
 	}
 }
@@ -187,7 +187,7 @@ func FuzzReadPreamble(f *testing.F) {
 }
 
 func runNetworkBenchmark(b *testing.B, run func(b *testing.B, dialed, accepted net.Conn)) {
-	for _, name := range []string{"native", "reference", "slow"} {
+	for _, name := range []string{"native", "reference", "slow", "fast"} {
 		b.Run(name, func(b *testing.B) {
 			dialed, accepted := connectTo(b, newTestInjector(b, Config{NodeID: 1, Profile: name}),
 				newTestInjector(b, Config{NodeID: 4, Group: 1, Profile: name}))

@@ -46,6 +46,17 @@ func isDirect(descriptor uintptr) bool {
 	return err == nil && flags&syscall.O_DIRECT != 0
 }
 
+// getMemoryInode returns the inode number of a file on tmpfs, and 0 for any other file.
+func getMemoryInode(descriptor uintptr) uint64 {
+	var fileSystem unix.Statfs_t
+	var stat unix.Stat_t
+	if unix.Fstatfs(int(descriptor), &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC ||
+		unix.Fstat(int(descriptor), &stat) != nil {
+		return 0
+	}
+	return stat.Ino
+}
+
 var hasReadAccounting = sync.OnceValue(func() bool {
 	_, err := os.Stat("/proc/self/io")
 	return err == nil

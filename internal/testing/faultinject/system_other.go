@@ -12,6 +12,8 @@ func sleepUntil(deadline time.Time) {
 
 func isDirect(uintptr) bool { return false }
 
+func getMemoryInode(uintptr) uint64 { return 0 }
+
 func hasReadAccounting() bool { return false }
 
 func measureDeviceReads(read func()) (byteCount int64) {
