@@ -8,6 +8,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -71,7 +73,7 @@ func (s *session) getRoute(name string) (*bulkmoverpb.Route, error) {
 		return nil, err
 	}
 	owner := s.groups[entry.Group]
-	route := &bulkmoverpb.Route{Group: entry.Group, Epoch: entry.Epoch, Addresses: listAddresses(owner.record.Nodes)}
+	route := &bulkmoverpb.Route{Group: entry.Group, Epoch: entry.Epoch, Addresses: nodelist.ListAddresses(owner.record.Nodes)}
 	owner.mutex.Lock()
 	poll := owner.latest
 	owner.mutex.Unlock()
@@ -103,7 +105,7 @@ func (s *Service) CreatePartition(
 	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
 		return nil, err
 	}
-	return runOrderedAction(ctx, s, "CreatePartition", formatEntryKey(request.Name), request,
+	return runOrderedAction(ctx, s, "CreatePartition", controlrecord.FormatEntryKey(request.Name), request,
 		(*orderedAction).createPartition)
 }
 
@@ -141,7 +143,7 @@ func (a *orderedAction) createPartition(
 			// The intent would occupy the name until the group returns.
 			return bulkmoverpb.NewUnavailable("%s", a.outages.describeGroup(request.Group))
 		}
-		created = changes.editEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
+		created = changes.EditEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
 		intent, err = a.beginIntent(changes, created, clusterpb.DirectoryEntry_STATE_CREATING)
 		return err
 	})
@@ -165,7 +167,7 @@ func (s *Service) DropPartition(
 	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
 		return nil, err
 	}
-	return runOrderedAction(ctx, s, "DropPartition", formatEntryKey(request.Name), request,
+	return runOrderedAction(ctx, s, "DropPartition", controlrecord.FormatEntryKey(request.Name), request,
 		(*orderedAction).dropPartition)
 }
 
@@ -194,7 +196,7 @@ func (a *orderedAction) dropPartition(
 			intent = a.intents[entry.OperationId]
 			return nil
 		}
-		intent, err = a.beginIntent(changes, changes.editEntry(entry), clusterpb.DirectoryEntry_STATE_DROPPING)
+		intent, err = a.beginIntent(changes, changes.EditEntry(entry), clusterpb.DirectoryEntry_STATE_DROPPING)
 		return err
 	})
 	if err != nil {
@@ -283,9 +285,9 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 		case s.entries[entry.Name].GetOperationId() != entry.OperationId:
 			// A drop superseded the creation.
 		case isCreation && rejection == nil:
-			changes.editEntry(entry).State = clusterpb.DirectoryEntry_STATE_ACTIVE
+			changes.EditEntry(entry).State = clusterpb.DirectoryEntry_STATE_ACTIVE
 		default:
-			changes.entries[entry.Name] = nil
+			changes.Entries[entry.Name] = nil
 			s.releaseSources(changes, entry.Name)
 		}
 		return nil
@@ -362,7 +364,7 @@ func (s *session) proposeUntilAnswered(entry *clusterpb.DirectoryEntry, owner *g
 func (s *session) releaseSources(changes *changeSet, name string) {
 	for id := range s.trackers {
 		if record := s.moves[id]; record.Move.Partition == name && record.Move.Options.KeepSourceMs > 0 {
-			record = changes.editMove(record)
+			record = changes.EditMove(record)
 			record.Move.Options.KeepSourceMs = 0
 			record.Revision++
 		}

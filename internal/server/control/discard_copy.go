@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 )
 
 // DiscardCopy deletes the copy of a partition that a group keeps in quarantine. It does not need current records.
@@ -12,7 +13,7 @@ func (s *Service) DiscardCopy(ctx context.Context, request *bulkmoverpb.DiscardC
 	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
 		return nil, err
 	}
-	return runOrderedAction(ctx, s, "DiscardCopy", formatEntryKey(request.Name), request, (*orderedAction).discardCopy)
+	return runOrderedAction(ctx, s, "DiscardCopy", controlrecord.FormatEntryKey(request.Name), request, (*orderedAction).discardCopy)
 }
 
 func (a *orderedAction) discardCopy(ctx context.Context, request *bulkmoverpb.DiscardCopyRequest) (*bulkmoverpb.Empty, error) {

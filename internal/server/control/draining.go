@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 )
 
 // SetGroupDraining records whether a data group is being retired. Only planners read that: a move that names the group,
@@ -11,7 +12,7 @@ import (
 func (s *Service) SetGroupDraining(
 	ctx context.Context, request *bulkmoverpb.SetGroupDrainingRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	return runOrderedAction(ctx, s, "SetGroupDraining", formatGroupKey(request.Group), request,
+	return runOrderedAction(ctx, s, "SetGroupDraining", controlrecord.FormatGroupKey(request.Group), request,
 		(*orderedAction).setGroupDraining)
 }
 
@@ -24,7 +25,7 @@ func (a *orderedAction) setGroupDraining(
 			return err
 		}
 		target = a.groups[request.Group]
-		changes.editGroup(target.record).Draining = request.Draining
+		changes.EditGroup(target.record).Draining = request.Draining
 		return nil
 	})
 	if err != nil {

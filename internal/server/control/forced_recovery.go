@@ -9,8 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -23,7 +24,7 @@ const restoreTimeout = 20 * time.Second
 func (s *Service) AcceptRestore(
 	ctx context.Context, request *bulkmoverpb.AcceptRestoreRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	return runOrderedAction(ctx, s, "AcceptRestore", formatProgressKey(request.Group), request,
+	return runOrderedAction(ctx, s, "AcceptRestore", controlrecord.FormatProgressKey(request.Group), request,
 		(*orderedAction).acceptRestore)
 }
 
@@ -40,7 +41,7 @@ func (a *orderedAction) acceptRestore(
 	if err != nil {
 		return nil, err
 	}
-	previousCount := a.recorder.getProgress(target.id).RestoreCount
+	previousCount := a.recorder.GetProgress(target.id).RestoreCount
 	isNew := a.needsNewForcedRecovery(target.id) || a.hasOtherRestoredNodes(ctx, target)
 	if isNew {
 		switch poll := a.refreshGroup(ctx, target, time.Now()); {
@@ -88,26 +89,21 @@ func checkNotInterrupted(ctx context.Context) error {
 	return nil
 }
 
-// isForcedRecoveryInProgress reports whether a restore is accepted, and the group has not reported its completion.
-func isForcedRecoveryInProgress(progress *clusterpb.GroupProgress) bool {
-	return progress.RestoreCount > 0 && progress.MembersIndex == 0
-}
-
 // needsNewForcedRecovery is false while a restore of the group is in progress, unless a node is fenced in spite of it.
 func (s *session) needsNewForcedRecovery(groupID uint64) bool {
-	progress := s.recorder.getProgress(groupID)
+	progress := s.recorder.GetProgress(groupID)
 	for _, report := range s.listWaitingMembers(groupID) {
 		if report.RestoreCount == progress.RestoreCount {
 			return true
 		}
 	}
-	return !isForcedRecoveryInProgress(progress)
+	return !logprogress.IsForcedRecoveryInProgress(progress)
 }
 
 // listWaitingMembers omits the reports of nodes that have been removed from the group.
-func (s *session) listWaitingMembers(groupID uint64) map[uint64]admissionWaitReport {
-	reports := s.recorder.listAdmissionWaitReports(groupID)
-	maps.DeleteFunc(reports, func(nodeID uint64, _ admissionWaitReport) bool {
+func (s *session) listWaitingMembers(groupID uint64) map[uint64]logprogress.AdmissionWaitReport {
+	reports := s.recorder.ListAdmissionWaitReports(groupID)
+	maps.DeleteFunc(reports, func(nodeID uint64, _ logprogress.AdmissionWaitReport) bool {
 		target, err := s.findGroupOfNode(nodeID)
 		return err != nil || target.id != groupID
 	})
@@ -118,7 +114,7 @@ func (s *session) listWaitingMembers(groupID uint64) map[uint64]admissionWaitRep
 func (s *session) waitForForcedRecovery(ctx context.Context, target *group) error {
 	ctx, cancel := s.newCallContext(ctx, restoreTimeout)
 	defer cancel()
-	for isForcedRecoveryInProgress(s.recorder.getProgress(target.id)) {
+	for logprogress.IsForcedRecoveryInProgress(s.recorder.GetProgress(target.id)) {
 		notify.Wake(target.wakeup)
 		if notify.Sleep(ctx, retryInterval) != nil {
 			return s.newForcedRecoveryPendingError(target.id)
@@ -159,7 +155,7 @@ func (s *session) beginForcedRecovery(groupID, previousCount uint64, restoredNod
 	if s.ctx.Err() != nil {
 		return s.newEndedRefusal()
 	}
-	progress := proto.CloneOf(s.recorder.getProgress(groupID))
+	progress := proto.CloneOf(s.recorder.GetProgress(groupID))
 	if progress.RestoreCount != previousCount {
 		return nil
 	}
@@ -178,16 +174,14 @@ func (s *session) beginForcedRecovery(groupID, previousCount uint64, restoredNod
 	incarnation := slices.Collect(maps.Keys(incarnations))[0]
 	// Restored records have forgotten later counts, which an absent node can still have. The clock supplies an unused one.
 	restoreCount = max(restoreCount+1, uint64(max(0, time.Now().Unix())))
-	resetProgress(progress, incarnation, restoreCount)
+	logprogress.ResetProgress(progress, incarnation, restoreCount)
 	progress.RestoredNodeIds = restoredNodeIDs
 	if err := s.saveProgress(progress); err != nil {
 		s.cancel()
 		return newOutcomeUnknown("the control group did not confirm the request, which may still take effect: %s",
 			getMessage(err))
 	}
-	s.recorder.mutex.Lock()
-	defer s.recorder.mutex.Unlock()
-	s.recorder.progress[groupID] = progress
+	s.recorder.ReplaceProgress(progress)
 	return nil
 }
 
@@ -198,7 +192,7 @@ func (s *session) applyDirectoryOwnership(target *group, status *bulkmoverpb.Gro
 		return false, nil
 	}
 	findings, err := s.reconcileGroups(target.id)
-	if err == nil && !findings.HasAppliedDirectory && status.RestoreCount < s.recorder.getProgress(target.id).RestoreCount {
+	if err == nil && !findings.HasAppliedDirectory && status.RestoreCount < s.recorder.GetProgress(target.id).RestoreCount {
 		err = s.newForcedRecoveryPendingError(target.id)
 	}
 	return findings.HasAppliedDirectory, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -55,8 +56,8 @@ func (c *testCluster) startRestore(groupID uint64, restoreCatalog func()) {
 	defer cancel()
 	go func() { _, _ = c.getLeader().AcceptRestore(ctx, &bulkmoverpb.AcceptRestoreRequest{Group: groupID}) }()
 	waitUntil(c.t, "the restore is accepted", func() bool {
-		current.recorder.recordAdmissionWaitReport(report)
-		return isForcedRecoveryInProgress(current.recorder.getProgress(groupID))
+		current.recorder.RecordAdmissionWaitReport(report)
+		return logprogress.IsForcedRecoveryInProgress(current.recorder.GetProgress(groupID))
 	})
 	c.resumeGroup(groupID)
 }
@@ -296,7 +297,7 @@ func TestStatusReportsGroupThatLacksItsPartitions(t *testing.T) {
 func TestRemovedNodeDoesNotJustifyRestore(t *testing.T) {
 	c := startRestorableCluster(t)
 	current := c.waitForSession().session.Load()
-	current.recorder.recordAdmissionWaitReport(
+	current.recorder.RecordAdmissionWaitReport(
 		&clusterpb.GetGroupProgressRequest{Group: 1, NodeId: 99, Incarnation: 1, FenceReason: "no longer a member"})
 	requireErrorText(t, current.beginForcedRecovery(1, 0, nil), "no running node")
 }
@@ -316,6 +317,6 @@ func TestRestoreCountDoesNotDependOnTheRecordsAlone(t *testing.T) {
 	c := startRestorableCluster(t)
 	startUnixSeconds := uint64(time.Now().Unix())
 	c.restoreGroup(1, func() {})
-	restoreCount := c.waitForSession().session.Load().recorder.getProgress(1).RestoreCount
+	restoreCount := c.waitForSession().session.Load().recorder.GetProgress(1).RestoreCount
 	requireEqual(t, "whether the count exceeds those of earlier seconds", restoreCount >= startUnixSeconds, true)
 }

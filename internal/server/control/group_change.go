@@ -41,7 +41,7 @@ func (s *session) resolveGroupChange(
 		}
 		if resolveError == nil {
 			kept := s.groupChanges[max(0, len(s.groupChanges)+1-maxGroupChanges):]
-			changes.groupChanges = append(slices.Clone(kept),
+			changes.GroupChanges = append(slices.Clone(kept),
 				&clusterpb.GroupChange{RequestId: requestID, Group: target.id, NodeId: nodeID})
 		}
 		return resolveError

@@ -13,6 +13,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
 
 // Empty disks look like disks that are not mounted. A registered group therefore forms only as the incarnation that its
@@ -30,7 +33,7 @@ type formationRequest struct {
 }
 
 func (r *formationRequest) isRecent() bool {
-	return r != nil && time.Since(r.receivedAt) < maxAdmissionWaitReportAge
+	return r != nil && time.Since(r.receivedAt) < logprogress.MaxAdmissionWaitReportAge
 }
 
 // CheckFormation returns nil if the nodes with nodeIDs, in order, may form incarnation of a data group from empty disks.
@@ -86,11 +89,11 @@ func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb
 		defer s.mutex.RUnlock()
 		return s.checkDenialSafe()
 	}
-	if !slices.Equal(listNodeIDs(listVoters(s.getGroupRecord(target))), request.FormingNodeIds) {
+	if !slices.Equal(listNodeIDs(nodelist.ListVoters(s.getGroupRecord(target))), request.FormingNodeIds) {
 		return nil
 	}
 	if previous := target.formation.Swap(&formationRequest{request.FormingIncarnation, time.Now()}); !previous.isRecent() &&
-		!isRebuildPending(s.recorder.getProgress(target.id), request.FormingIncarnation) {
+		!isRebuildPending(s.recorder.GetProgress(target.id), request.FormingIncarnation) {
 		s.Logger.Error(describeRebuildWait(target.id))
 	}
 	return nil
@@ -102,7 +105,7 @@ func (s *session) describeFormationConflict(target *group, status *bulkmoverpb.G
 		return "No partition can be found or created, because " + getMessage(err) + "."
 	}
 	if request := target.formation.Load(); request.isRecent() && status.LeaderNodeId == 0 &&
-		request.incarnation != s.recorder.getProgress(target.id).Incarnation {
+		request.incarnation != s.recorder.GetProgress(target.id).Incarnation {
 		return "No leader is elected, because " + describeRebuildWait(target.id) + "."
 	}
 	return ""
@@ -113,7 +116,7 @@ func (s *session) describeFormationConflict(target *group, status *bulkmoverpb.G
 func (s *Service) RebuildGroup(
 	ctx context.Context, request *bulkmoverpb.RebuildGroupRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	return runOrderedAction(ctx, s, "RebuildGroup", formatProgressKey(request.Group), request, (*orderedAction).rebuildGroup)
+	return runOrderedAction(ctx, s, "RebuildGroup", controlrecord.FormatProgressKey(request.Group), request, (*orderedAction).rebuildGroup)
 }
 
 func (a *orderedAction) rebuildGroup(
@@ -147,15 +150,15 @@ func (a *orderedAction) permitRebuild(ctx context.Context, target *group) error 
 		return err
 	}
 	return a.commitChanges(func(changes *changeSet) error {
-		progress := proto.CloneOf(a.recorder.getProgress(target.id))
+		progress := proto.CloneOf(a.recorder.GetProgress(target.id))
 		if a.isRepeated() || progress.Incarnation == incarnation {
 			return nil
 		}
 		if err := cmp.Or(a.checkDataGroup(target.id), checkNotSuperseded(progress, incarnation)); err != nil {
 			return err
 		}
-		resetProgress(progress, incarnation, 0)
-		changes.progress[target.id], changes.rebuiltProgress = progress, progress
+		logprogress.ResetProgress(progress, incarnation, 0)
+		changes.Progress[target.id], changes.RebuiltProgress = progress, progress
 		return nil
 	})
 }
@@ -176,7 +179,7 @@ func (s *session) waitForFormationRequest(ctx context.Context, target *group) (i
 		}
 	}
 	return 0, bulkmoverpb.NewInvalid("the nodes of group %d do not wait for a rebuild; first start all of %s with empty data "+
-		"directories, and with exactly those nodes as their peers", target.id, formatNodes(listVoters(s.getGroupRecord(target))))
+		"directories, and with exactly those nodes as their peers", target.id, nodelist.FormatNodes(nodelist.ListVoters(s.getGroupRecord(target))))
 }
 
 // waitForRebuild returns once the recorded incarnation of target has answered a poll.
@@ -195,14 +198,5 @@ func (s *session) waitForRebuild(ctx context.Context, target *group) error {
 			return newOutcomeUnknown(format, target.id) // The client asks the next leader.
 		}
 		return newDeferredByOutage(format, target.id)
-	}
-}
-
-// applyRebuiltProgress replaces a group's record by progress, which is durable. It does nothing for nil.
-func (w *progressRecorder) applyRebuiltProgress(progress *clusterpb.GroupProgress) {
-	if progress != nil {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.progress[progress.Group], w.saved[progress.Group] = progress, progress
 	}
 }

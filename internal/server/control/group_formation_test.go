@@ -43,7 +43,7 @@ func TestRebuildPermitsOneIncarnationAcrossLeaderChanges(t *testing.T) {
 	t.Parallel()
 	const permitted, later = 100, 200
 	c := startCluster(t, 1, Config{})
-	c.waitForSession().session.Load().recorder.recordStatus(newProgressStatus(1, 1))
+	c.waitForSession().session.Load().recorder.RecordStatus(newProgressStatus(1, 1))
 	c.groups[1].setLeader(0)
 	requireErrorText(t, c.requestFormation(permitted), "bulkmover group rebuild 1 --yes")
 
@@ -52,12 +52,12 @@ func TestRebuildPermitsOneIncarnationAcrossLeaderChanges(t *testing.T) {
 	c.log.changeLeader()
 	current := c.waitForSession().session.Load()
 	requireNoError(t, c.requestFormation(permitted))
-	requireErrorText(t, checkNotSuperseded(current.recorder.getProgress(1), 1<<32), "before its rebuild")
+	requireErrorText(t, checkNotSuperseded(current.recorder.GetProgress(1), 1<<32), "before its rebuild")
 	requireEqual(t, "whether the repeated request permits other disks", c.attemptRebuild(request, later, time.Second), false)
 
 	status := newProgressStatus(1, 1)
 	status.Incarnation = permitted
-	current.recorder.recordStatus(status)
+	current.recorder.RecordStatus(status)
 	requireErrorText(t, c.requestFormation(permitted), "bulkmover group rebuild 1 --yes")
 }
 

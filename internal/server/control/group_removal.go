@@ -11,6 +11,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -19,7 +21,7 @@ import (
 func (s *Service) RemoveGroup(
 	ctx context.Context, request *bulkmoverpb.RemoveGroupRequest,
 ) (*bulkmoverpb.Empty, error) {
-	return runOrderedAction(ctx, s, "RemoveGroup", formatGroupKey(request.Id), request,
+	return runOrderedAction(ctx, s, "RemoveGroup", controlrecord.FormatGroupKey(request.Id), request,
 		(*orderedAction).removeGroup)
 }
 
@@ -54,14 +56,14 @@ func (a *orderedAction) removeGroup(
 		if err := a.checkOwnsNothing(id, request.Force); err != nil {
 			return err
 		}
-		removed := changes.editGroup(a.groups[id].record)
+		removed := changes.EditGroup(a.groups[id].record)
 		removed.Removed = true
 		a.reserveUnconfirmedNames(changes, removed)
 		for _, record := range a.listMovesOfGroup(id) {
 			if !slices.Contains(abandonedIDs, record.Move.Id) {
 				return a.newGroupInUseError(id, record)
 			}
-			edited := changes.editMove(record)
+			edited := changes.EditMove(record)
 			edited.Move.Progress.SourceRetained, edited.IsAbortPending = false, false
 		}
 		return a.checkHoldsNothing(id, poll, request.Force)
@@ -172,7 +174,7 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 		response, _ := source.leader.GetOutgoingMove(ctx,
 			&clusterpb.GetOutgoingMoveRequest{MoveId: record.Move.Id, RequireLeader: true})
 		if outgoing := response.GetMove(); outgoing != nil && !outgoing.Delivered {
-			if spec, nodes := proto.CloneOf(outgoing.Spec), s.getNodes(destination); !hasSameNodes(spec.Destination.Nodes, nodes) {
+			if spec, nodes := proto.CloneOf(outgoing.Spec), s.getNodes(destination); !nodelist.HasSameNodes(spec.Destination.Nodes, nodes) {
 				// No tracker follows an aborted move. The repeated command also repeats a failed update.
 				spec.Destination.Nodes, spec.Revision = nodes, spec.Revision+1
 				_ = source.proposeCommand(ctx, ownership.NewPutMoveCommand(spec))

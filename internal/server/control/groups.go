@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
 
 // AddGroup registers a running data group. It succeeds without a change if the group is registered
@@ -26,10 +27,10 @@ func (s *Service) AddGroup(
 	if request.Id == controlGroupID {
 		return nil, bulkmoverpb.NewInvalid("group 0 is the control group; data groups are numbered from 1")
 	}
-	if err := validateNodes(request.Nodes); err != nil {
+	if err := nodelist.ValidateNodes(request.Nodes); err != nil {
 		return nil, err
 	}
-	nodes := sortNodes(request.Nodes)
+	nodes := nodelist.SortNodes(request.Nodes)
 	current.mutex.RLock()
 	isRegistered, err := current.checkNewGroup(request.Id, nodes)
 	current.mutex.RUnlock()
@@ -52,19 +53,19 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	ctx, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
 	// The request omits the control group's membership, since the nodes may yet be refused.
-	leader := clustergrpc.NewPeerClient(s.Pool.NewGroupCaller(listPeerAddresses(id, nodes)))
+	leader := clustergrpc.NewPeerClient(s.Pool.NewGroupCaller(nodelist.ListPeerAddresses(id, nodes)))
 	status, err := leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{})
 	// The node can notice the deadline before ctx does.
 	hasTimedOut := ctx.Err() != nil || grpcstatus.Code(err) == codes.DeadlineExceeded
 	switch {
 	case getReason(err) == bulkmoverpb.Refusal_REASON_WRONG_NODE, err != nil && !hasTimedOut &&
 		bulkmoverpb.GetRefusal(err) == nil:
-		return bulkmoverpb.NewInvalid("nodes %s do not answer as group %d: %s", formatNodes(nodes), id, getMessage(err))
+		return bulkmoverpb.NewInvalid("nodes %s do not answer as group %d: %s", nodelist.FormatNodes(nodes), id, getMessage(err))
 	case err != nil:
 		return convertReadError(id, err)
-	case !hasSameNodes(listMembers(status), nodes):
+	case !nodelist.HasSameNodes(nodelist.ListMembers(status), nodes):
 		return bulkmoverpb.NewInvalid("group %d reports the nodes %s, not %s",
-			id, formatNodes(listMembers(status)), formatNodes(nodes))
+			id, nodelist.FormatNodes(nodelist.ListMembers(status)), nodelist.FormatNodes(nodes))
 	case status.Inventory.GetHighestOperationId() != 0:
 		return bulkmoverpb.NewInvalid("group %d has held partitions that this control group has no record of; "+
 			"see docs/lost-quorum.md", id)
@@ -77,7 +78,7 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 		}
 		isRegistered, err := s.checkNewGroup(id, nodes)
 		if err == nil && !isRegistered {
-			changes.groups[id] = &clusterpb.GroupRecord{
+			changes.Groups[id] = &clusterpb.GroupRecord{
 				Id: id, Nodes: nodes, RegisteredNodes: nodes, LastId: new(uint64), ReportedStartId: s.Store.GetUnprovenStartID(),
 				HasCheckedEntries: true,
 			}
@@ -92,11 +93,11 @@ func (s *session) checkNewGroup(id uint64, nodes []*bulkmoverpb.NodeAddress) (is
 		return false, newNotFound("group %d was removed, and its ID cannot be used again", id)
 	}
 	if known := s.groups[id]; known != nil {
-		if hasSameNodes(nodes, known.record.Nodes) || hasSameNodes(nodes, known.record.RegisteredNodes) {
+		if nodelist.HasSameNodes(nodes, known.record.Nodes) || nodelist.HasSameNodes(nodes, known.record.RegisteredNodes) {
 			return true, nil
 		}
 		return false, bulkmoverpb.NewInvalid("group %d is already registered with the nodes %s",
-			id, formatNodes(known.record.Nodes))
+			id, nodelist.FormatNodes(known.record.Nodes))
 	}
 	for _, node := range nodes {
 		if err := s.checkNewNode(id, node); err != nil {

@@ -15,7 +15,7 @@ func TestOnlyRecordedVotersCanRebuildGroup(t *testing.T) {
 	current, fake := c.waitForSession().session.Load(), c.groups[1]
 	target, err := current.getGroup(1)
 	requireNoError(t, err)
-	current.recorder.recordStatus(newProgressStatus(1, 1))
+	current.recorder.RecordStatus(newProgressStatus(1, 1))
 	newNode := fake.startNode(t, 100)
 	mustCall(c, (*Service).ReplaceNode, &bulkmoverpb.ReplaceNodeRequest{OldNodeId: 4, NewNode: newNode})
 	formGroup := func(nodes ...*bulkmoverpb.NodeAddress) (isAccepted bool) {

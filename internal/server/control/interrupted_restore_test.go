@@ -7,21 +7,23 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 )
 
 // reportOldDisk keeps a node of group 1 fenced until stopReports returns.
 func (c *testCluster) reportOldDisk(current *session) (stopReports func()) {
 	nodeID := c.groups[1].nodes[0].Id
 	report := &clusterpb.GetGroupProgressRequest{Group: 1, NodeId: nodeID, Incarnation: 1, FenceReason: "the disk is old"}
-	current.recorder.recordAdmissionWaitReport(report)
+	current.recorder.RecordAdmissionWaitReport(report)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		for notify.Sleep(ctx, retryInterval) == nil {
-			current.recorder.recordAdmissionWaitReport(report)
+			current.recorder.RecordAdmissionWaitReport(report)
 		}
-		current.recorder.recordAdmissionWaitReport(&clusterpb.GetGroupProgressRequest{NodeId: nodeID})
+		current.recorder.RecordAdmissionWaitReport(&clusterpb.GetGroupProgressRequest{NodeId: nodeID})
 	}()
 	return func() {
 		cancel()
@@ -39,11 +41,11 @@ func TestInterruptedAcceptanceChangesNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, request := range []*bulkmoverpb.AcceptRestoreRequest{{Group: 1}, {LostGroups: []uint64{1}}} {
-		_, _ = (&orderedAction{session: current, object: formatProgressKey(request.Group)}).acceptRestore(ctx, request)
+		_, _ = (&orderedAction{session: current, object: controlrecord.FormatProgressKey(request.Group)}).acceptRestore(ctx, request)
 	}
 	target, err := current.getGroup(1)
 	requireNoError(t, err)
-	requireEqual(t, "the restore count", current.recorder.getProgress(1).RestoreCount, 0)
+	requireEqual(t, "the restore count", current.recorder.GetProgress(1).RestoreCount, 0)
 	requireEqual(t, "whether the group is declared lost", current.getGroupRecord(target).IsDeclaredLost, false)
 }
 
@@ -62,8 +64,8 @@ func TestConcurrentAttemptsAcceptOneRestore(t *testing.T) {
 		// The second attempt starts during the first one's poll, and continues after its acceptance.
 		_ = notify.Sleep(t.Context(), pollTimeout/3)
 	}
-	waitUntil(t, "the restore is accepted", func() bool { return isForcedRecoveryInProgress(current.recorder.getProgress(1)) })
-	restoreCount := current.recorder.getProgress(1).RestoreCount
+	waitUntil(t, "the restore is accepted", func() bool { return logprogress.IsForcedRecoveryInProgress(current.recorder.GetProgress(1)) })
+	restoreCount := current.recorder.GetProgress(1).RestoreCount
 	stopReports()
 	_ = notify.Sleep(t.Context(), pollTimeout/2)
 	c.resumeGroup(1)
@@ -72,5 +74,5 @@ func TestConcurrentAttemptsAcceptOneRestore(t *testing.T) {
 			t.Errorf("an attempt of the accepted restore was refused: %v", err)
 		}
 	}
-	requireEqual(t, "the restore count", current.recorder.getProgress(1).RestoreCount, restoreCount)
+	requireEqual(t, "the restore count", current.recorder.GetProgress(1).RestoreCount, restoreCount)
 }

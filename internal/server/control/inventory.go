@@ -43,7 +43,7 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 		if s.removedGroupIDs[target.id] || unknownID == 0 && len(otherControlNodes) > 0 {
 			return nil
 		}
-		edited := changes.editGroup(target.record)
+		edited := changes.EditGroup(target.record)
 		if edited.UnknownOperationId = unknownID; unknownID == 0 {
 			edited.ReportedStartId, edited.IsDeclaredLost = max(edited.ReportedStartId, startID), false
 			s.resumeStartedMoves(changes, inventory)
@@ -58,7 +58,7 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 func (s *session) resumeStartedMoves(changes *changeSet, inventory *bulkmoverpb.GroupInventory) {
 	for _, id := range inventory.GetOutgoingMoveIds() {
 		if record := s.moves[id]; ownership.IsQueued(record) {
-			markRunning(changes.editMove(record))
+			markRunning(changes.EditMove(record))
 		}
 	}
 }
@@ -121,7 +121,7 @@ func (s *session) checkRecordsCurrent(ctx context.Context) error {
 
 // allocateID returns the ID of a new operation on the groups with groupIDs. It requires mutex.
 func (s *session) allocateID(changes *changeSet, groupIDs ...uint64) uint64 {
-	id := changes.allocateID()
+	id := changes.AllocateID()
 	for _, groupID := range groupIDs {
 		s.raiseLastID(changes, s.groups[groupID], id)
 	}
@@ -133,7 +133,7 @@ func (s *session) raiseLastID(changes *changeSet, target *group, id uint64) bool
 	if target.getLatestPoll().status == nil || s.removedGroupIDs[target.id] {
 		return false
 	}
-	changes.editGroup(target.record).LastId = new(max(id, target.record.GetLastId()))
+	changes.EditGroup(target.record).LastId = new(max(id, target.record.GetLastId()))
 	return true
 }
 

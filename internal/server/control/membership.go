@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
 
 // checkNewNode refuses a node that shares its ID or address with any node but itself in groupID. It
@@ -13,7 +14,7 @@ import (
 func (s *session) checkNewNode(groupID uint64, node *bulkmoverpb.NodeAddress) error {
 	checkConflict := func(otherGroupID uint64, other *bulkmoverpb.NodeAddress) error {
 		switch {
-		case otherGroupID == groupID && isSameNode(node, other):
+		case otherGroupID == groupID && nodelist.IsSameNode(node, other):
 		case other.Id == node.Id:
 			return bulkmoverpb.NewInvalid("node ID %d is in use at %s in group %d",
 				node.Id, other.Address, otherGroupID)
@@ -51,7 +52,7 @@ func (a *orderedAction) replaceNode(
 	ctx context.Context, request *bulkmoverpb.ReplaceNodeRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
 	node := request.NewNode
-	if err := validateNodes([]*bulkmoverpb.NodeAddress{node}); err != nil {
+	if err := nodelist.ValidateNodes([]*bulkmoverpb.NodeAddress{node}); err != nil {
 		return nil, err
 	}
 	if node.Id == request.OldNodeId {
@@ -167,7 +168,7 @@ func (a *orderedAction) transferLeader(
 	if err != nil {
 		return nil, err
 	}
-	if request.NodeId != 0 && !containsNode(a.getNodes(target), request.NodeId) {
+	if request.NodeId != 0 && !nodelist.ContainsNode(a.getNodes(target), request.NodeId) {
 		return nil, newNotFound("group %d has no node %d", request.Group, request.NodeId)
 	}
 	// A transfer to a named node is idempotent. One to any other node would be undone by its repetition.
@@ -250,7 +251,7 @@ func (s *session) findGroupOfNode(nodeID uint64) (*group, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, target := range s.groups {
-		if containsNode(target.record.Nodes, nodeID) {
+		if nodelist.ContainsNode(target.record.Nodes, nodeID) {
 			return target, nil
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
 
 func TestAddGroupChecksNodes(t *testing.T) {
@@ -89,7 +90,7 @@ func TestMembershipChangesApplyToEveryGroup(t *testing.T) {
 		}
 
 		status := mustCall(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID})
-		requireEqual(t, "whether the removed node is a member", containsNode(listMembers(status), oldNodeID), false)
+		requireEqual(t, "whether the removed node is a member", nodelist.ContainsNode(nodelist.ListMembers(status), oldNodeID), false)
 		requireRefusal(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: oldNodeID},
 			reasonNotFound, "not a member")
 
@@ -103,7 +104,7 @@ func TestMembershipChangesApplyToEveryGroup(t *testing.T) {
 	// The next leader has the membership from its records, and still accepts the original registration.
 	c.groups[1].setLeader(0)
 	c.log.changeLeader()
-	nodes := listMembers(mustCall(c, (*Service).GetStatus, nil).Groups[1])
+	nodes := nodelist.ListMembers(mustCall(c, (*Service).GetStatus, nil).Groups[1])
 	requireEqual(t, "the stored node IDs", [3]uint64{nodes[0].Id, nodes[1].Id, nodes[2].Id}, [3]uint64{5, 6, 101})
 	c.groups[1].setLeader(5)
 	mustCall(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: 1, Nodes: c.groups[1].nodes})
@@ -172,7 +173,7 @@ func TestControlNodeThatJoinsDuringAPollIsAMemberOnceStatusListsIt(t *testing.T)
 	}
 	group.beforeNextStatus.Store(&addNode)
 	waitUntil(t, "the status lists the new node", func() bool {
-		return containsNode(listMembers(mustCall(c, (*Service).GetStatus, nil).Groups[controlGroupID]), newNode.Id)
+		return nodelist.ContainsNode(nodelist.ListMembers(mustCall(c, (*Service).GetStatus, nil).Groups[controlGroupID]), newNode.Id)
 	})
 	mustCall(c, (*Service).RemoveNode, &bulkmoverpb.RemoveNodeRequest{NodeId: newNode.Id})
 }

@@ -107,7 +107,7 @@ func (s *session) pollMove(ctx context.Context, tracker *moveTracker, record *cl
 		return &ownership.Report{}, nil
 	}
 	if outgoing.Decision == catalog.Committed {
-		s.recorder.raiseCommittedIndex(tracker.source.id, response.AppliedIndex)
+		s.recorder.RaiseCommittedIndex(tracker.source.id, response.AppliedIndex)
 	}
 	if !ownership.HasEnded(record) && progress.State != bulkmoverpb.MoveState_MOVE_STATE_COMPLETED &&
 		progress.State != bulkmoverpb.MoveState_MOVE_STATE_ABORTED {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -21,12 +22,12 @@ func (s *Service) StartMove(ctx context.Context, request *bulkmoverpb.StartMoveR
 	if err := validateRequestID(request.RequestId); err != nil {
 		return nil, err
 	}
-	object := formatMoveKey(request.ReversesMoveId)
+	object := controlrecord.FormatMoveKey(request.ReversesMoveId)
 	if request.ReversesMoveId == 0 {
 		if err := bulkmoverpb.ValidatePartitionName(request.Partition); err != nil {
 			return nil, err
 		}
-		object = formatEntryKey(request.Partition)
+		object = controlrecord.FormatEntryKey(request.Partition)
 	}
 	return runOrderedAction(ctx, s, "StartMove", object, request,
 		(*orderedAction).startMove)
@@ -104,7 +105,7 @@ func (a *orderedAction) createMove(
 			return nil
 		}
 		move.Id, move.CreatedUnixMs = a.allocateID(changes, move.SourceGroup, move.DestinationGroup), time.Now().UnixMilli()
-		changes.moves[move.Id] = &clusterpb.MoveRecord{Move: move, Revision: 1, RequestId: request.RequestId}
+		changes.Moves[move.Id] = &clusterpb.MoveRecord{Move: move, Revision: 1, RequestId: request.RequestId}
 		return nil
 	})
 	return move, err

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -18,25 +20,6 @@ import (
 
 // witnessCallTimeout is below the timeout of a node's GetGroupProgress call.
 const witnessCallTimeout = 1500 * time.Millisecond
-
-func (w *progressRecorder) getLogHistory(groupID uint64) *clusterpb.LogHistory {
-	return getHistory(w.getProgress(groupID)).Encode()
-}
-
-// historyHolder is a message with the fields of a LogHistory.
-type historyHolder interface {
-	GetIncarnation() uint64
-	GetRestoreCount() uint64
-}
-
-func getHistory(holder historyHolder) ownership.History {
-	return ownership.History{Incarnation: holder.GetIncarnation(), RestoreCount: holder.GetRestoreCount()}
-}
-
-// hasHistory reports whether history is known, and is that of holder.
-func hasHistory(holder historyHolder, history *clusterpb.LogHistory) bool {
-	return getHistory(holder).Matches(history)
-}
 
 // getWitnessedHistory returns the history of groupID, one of the groups of the move of record, that the move witnesses.
 func getWitnessedHistory(record *clusterpb.MoveRecord, groupID uint64) *clusterpb.LogHistory {
@@ -49,8 +32,8 @@ func getWitnessedHistory(record *clusterpb.MoveRecord, groupID uint64) *clusterp
 // recordWitnessedIndex takes an index that groupID has committed, according to the other group of the move of record. It
 // has no effect after a rebuild or a restore of groupID, which gives that index up.
 func (s *session) recordWitnessedIndex(record *clusterpb.MoveRecord, groupID, index uint64) {
-	s.recorder.editProgress(groupID, func(progress *clusterpb.GroupProgress) {
-		if progress.MembersIndex > 0 && hasHistory(progress, getWitnessedHistory(record, groupID)) {
+	s.recorder.EditProgress(groupID, func(progress *clusterpb.GroupProgress) {
+		if progress.MembersIndex > 0 && logprogress.HasHistory(progress, getWitnessedHistory(record, groupID)) {
 			progress.CommittedIndex = max(progress.CommittedIndex, index)
 		}
 	})
@@ -85,7 +68,7 @@ func (s *session) fetchObservedIndexes(ctx context.Context, groupID uint64) (awa
 			continue
 		}
 		if (ownership.IsRunning(record) || record.IsAbortPending) &&
-			hasHistory(s.recorder.getProgress(groupID), getWitnessedHistory(record, groupID)) {
+			logprogress.HasHistory(s.recorder.GetProgress(groupID), getWitnessedHistory(record, groupID)) {
 			witnesses[record] = witness
 		}
 	}
@@ -113,7 +96,7 @@ func (s *session) fetchObservedIndexes(ctx context.Context, groupID uint64) (awa
 // their logs hold. One of those logs has each committed entry, so a log that may lack entries does not count. If fewer
 // count, the others can elect a leader, or the witness itself needs an absent voter or an operator.
 func (s *session) consultWaitingLogs(record *clusterpb.MoveRecord, witness *group, groupID uint64) bool {
-	voters, reports, logCount := listVoters(s.getGroupRecord(witness)), s.recorder.listAdmissionWaitReports(witness.id), 0
+	voters, reports, logCount := nodelist.ListVoters(s.getGroupRecord(witness)), s.recorder.ListAdmissionWaitReports(witness.id), 0
 	for _, voter := range voters {
 		if report := reports[voter.Id]; report.GetLogEnd() != nil {
 			s.recordWitnessedIndex(record, groupID, report.WitnessedIndexes[record.Move.Id])

@@ -64,10 +64,10 @@ func TestWitnessedIndexDoesNotOutlastARestore(t *testing.T) {
 	record, _ := current.getMoveSpec(move.Id)
 	const index = 1000
 	current.recordWitnessedIndex(record, 1, index)
-	requireEqual(t, "the committed index", current.recorder.getProgress(1).CommittedIndex, index)
+	requireEqual(t, "the committed index", current.recorder.GetProgress(1).CommittedIndex, index)
 	c.restoreGroup(1, func() {})
 	current.recordWitnessedIndex(record, 1, index)
-	requireEqual(t, "whether the restored group needs the index", current.recorder.getProgress(1).CommittedIndex >= index, false)
+	requireEqual(t, "whether the restored group needs the index", current.recorder.GetProgress(1).CommittedIndex >= index, false)
 }
 
 func TestDestinationThatReturnsEndsARollbackUnderTheSameControlLeader(t *testing.T) {
@@ -113,7 +113,7 @@ func TestMoveRemainsAWitnessAfterARestoreOrAnUpgrade(t *testing.T) {
 				waitUntil(t, "the witnessed index is recorded", func() bool {
 					record, _ := current.getMoveSpec(move.Id)
 					current.recordWitnessedIndex(record, groupID, index)
-					return current.recorder.getProgress(groupID).CommittedIndex == index
+					return current.recorder.GetProgress(groupID).CommittedIndex == index
 				})
 			}
 		})

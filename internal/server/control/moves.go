@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -128,7 +129,7 @@ func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 
 // UpdateMove returns once the source has the new options, or at once for a queued move.
 func (s *Service) UpdateMove(ctx context.Context, request *bulkmoverpb.UpdateMoveRequest) (*bulkmoverpb.Move, error) {
-	return runOrderedAction(ctx, s, "UpdateMove", formatMoveKey(request.Id), request,
+	return runOrderedAction(ctx, s, "UpdateMove", controlrecord.FormatMoveKey(request.Id), request,
 		(*orderedAction).updateMove)
 }
 
@@ -154,7 +155,7 @@ func (a *orderedAction) updateMove(
 		}
 		options := mergeOptions(record.Move.Options, request)
 		if !proto.Equal(options, record.Move.Options) {
-			record = changes.editMove(record)
+			record = changes.EditMove(record)
 			record.Move.Options = options
 			record.Revision++
 		}
@@ -262,9 +263,9 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 		case ownership.IsQueued(record):
 			// The source can have started a move that old records show as queued.
 			err = current.checkRecordsConfirmed()
-			ownership.MarkAborted(changes.editMove(record), CancelReason, time.Now().UnixMilli())
+			ownership.MarkAborted(changes.EditMove(record), CancelReason, time.Now().UnixMilli())
 		case ownership.IsRunning(record) && record.AbortReason == "":
-			changes.editMove(record).AbortReason = CancelReason
+			changes.EditMove(record).AbortReason = CancelReason
 		}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
 
 type (
@@ -178,7 +179,7 @@ func TestUpdatesReachSourceAndProgressIsNotWritten(t *testing.T) {
 	mustCall(c, (*Service).ReplaceNode,
 		&bulkmoverpb.ReplaceNodeRequest{OldNodeId: 7, NewNode: c.groups[2].startNode(t, 100)})
 	waitUntil(t, "the source has the new destination node", func() bool {
-		return containsNode(source.getMove(move.Id).Spec.Destination.Nodes, 100)
+		return nodelist.ContainsNode(source.getMove(move.Id).Spec.Destination.Nodes, 100)
 	})
 }
 

@@ -26,11 +26,11 @@ func (s *session) checkNoPendingAbort(entry *clusterpb.DirectoryEntry) error {
 // so also for a move that the destination could still activate, so each is now revoked or completed.
 func reopenUnrevokedMoves(loaded *changeSet) {
 	latestIDs := map[string]uint64{}
-	for id, record := range loaded.moves {
+	for id, record := range loaded.Moves {
 		latestIDs[record.Move.Partition] = max(latestIDs[record.Move.Partition], id)
 	}
 	for name, id := range latestIDs {
-		record, entry := loaded.moves[id], loaded.entries[name]
+		record, entry := loaded.Moves[id], loaded.Entries[name]
 		if record.IsAbortPending && !record.IsRevocationStarted && entry != nil && entry.OperationId < id {
 			record.IsAbortPending, record.Move.EndedUnixMs = false, 0
 			record.Move.Progress.State, record.Move.Progress.AbortReason = bulkmoverpb.MoveState_MOVE_STATE_COPYING, ""

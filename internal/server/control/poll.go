@@ -15,6 +15,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -34,7 +36,7 @@ type group struct {
 	// leader calls the group's leader through caller.
 	leader clustergrpc.PeerClient
 	// recorder is the session's.
-	recorder *progressRecorder
+	recorder *logprogress.Recorder
 	// wakeup requests an early poll.
 	wakeup chan struct{}
 	// record is guarded by session.mutex. That of the control group is not stored.
@@ -87,10 +89,10 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 	}
 	if known := s.groups[record.Id]; known != nil {
 		known.record = record
-		known.caller.SetAddresses(listCallAddresses(record))
+		known.caller.SetAddresses(nodelist.ListCallAddresses(record))
 		return
 	}
-	caller := s.Pool.NewGroupCaller(listCallAddresses(record))
+	caller := s.Pool.NewGroupCaller(nodelist.ListCallAddresses(record))
 	added := &group{
 		id:       record.Id,
 		caller:   caller,
@@ -104,7 +106,7 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 }
 
 func (s *session) getControlRecord() *clusterpb.GroupRecord {
-	return &clusterpb.GroupRecord{Id: controlGroupID, Nodes: sortNodes(s.Store.GetMembers().GetNodes())}
+	return &clusterpb.GroupRecord{Id: controlGroupID, Nodes: nodelist.SortNodes(s.Store.GetMembers().GetNodes())}
 }
 
 // updateControlRecord sets the control group's record to this replica's present membership.
@@ -112,7 +114,7 @@ func (s *session) updateControlRecord() {
 	record := s.getControlRecord()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !hasSameNodes(record.Nodes, s.groups[controlGroupID].record.Nodes) {
+	if !nodelist.HasSameNodes(record.Nodes, s.groups[controlGroupID].record.Nodes) {
 		s.applyGroup(record)
 	}
 }
@@ -178,15 +180,15 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 		return status, nil
 	}
 	record = s.getGroupRecord(target)
-	if err := checkIncarnation(status, record, s.recorder.getProgress(target.id)); err != nil {
+	if err := checkIncarnation(status, record, s.recorder.GetProgress(target.id)); err != nil {
 		// The caller would keep asking the node that has answered.
 		target.caller.SetAddresses(nil)
-		target.caller.SetAddresses(listCallAddresses(record))
+		target.caller.SetAddresses(nodelist.ListCallAddresses(record))
 		return nil, err
 	}
 	s.alignVersions(target, status)
-	nodes, learnerIDs := listMembers(status), listLearnerIDs(status)
-	if !hasSameNodes(nodes, record.Nodes) || !slices.Equal(learnerIDs, record.LearnerIds) {
+	nodes, learnerIDs := nodelist.ListMembers(status), nodelist.ListLearnerIDs(status)
+	if !nodelist.HasSameNodes(nodes, record.Nodes) || !slices.Equal(learnerIDs, record.LearnerIds) {
 		if err := s.saveMembership(target, nodes, learnerIDs...); err != nil {
 			return nil, err
 		}
@@ -198,7 +200,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 		return nil, err
 	}
 	clear(status.Inventory.GetOwnedPartitions())
-	s.recorder.recordStatus(status)
+	s.recorder.RecordStatus(status)
 	if isFenced, err := s.applyDirectoryOwnership(target, status); err != nil {
 		return status, err
 	} else if isFenced {
@@ -217,25 +219,25 @@ func checkIncarnation(
 	if err := checkNotSuperseded(progress, status.Incarnation); err != nil {
 		return err
 	}
-	nodes, voters := listMembers(status), listVoters(record)
+	nodes, voters := nodelist.ListMembers(status), nodelist.ListVoters(record)
 	if status.Incarnation == progress.Incarnation && status.RestoreCount < progress.RestoreCount &&
-		!isForcedRecoveryInProgress(progress) {
+		!logprogress.IsForcedRecoveryInProgress(progress) {
 		return fmt.Errorf("nodes %s lack the completed restore of group %d, so they form a second group; stop them",
-			formatNodes(nodes), record.Id)
+			nodelist.FormatNodes(nodes), record.Id)
 	}
 	if progress.Incarnation == 0 || status.Incarnation == 0 || status.Incarnation == progress.Incarnation ||
-		hasSameNodes(nodes, voters) {
+		nodelist.HasSameNodes(nodes, voters) {
 		return nil
 	}
 	return fmt.Errorf("nodes %s have formed a second group %d, whose recorded voters are %s; "+
 		"empty their data directories, and list the recorded voters in their peers",
-		formatNodes(nodes), record.Id, formatNodes(voters))
+		nodelist.FormatNodes(nodes), record.Id, nodelist.FormatNodes(voters))
 }
 
 func (g *group) fetchStatus(
 	ctx context.Context, request *clusterpb.GetGroupStatusRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	request.Progress = g.recorder.getProgress(g.id)
+	request.Progress = g.recorder.GetProgress(g.id)
 	status, err := g.leader.GetGroupStatus(ctx, request)
 	if err != nil {
 		return nil, err
@@ -255,26 +257,26 @@ func (g *group) proposeCommand(ctx context.Context, command *clusterpb.Command) 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response, err := g.leader.Propose(ctx, command)
-	g.recorder.raiseCommittedIndex(g.id, response.GetIndex())
+	g.recorder.RaiseCommittedIndex(g.id, response.GetIndex())
 	return err
 }
 
 // saveMembership persists nodes and raises the revision of each move into the group, whose source
 // needs the new addresses.
 func (s *session) saveMembership(target *group, nodes []*bulkmoverpb.NodeAddress, learnerIDs ...uint64) error {
-	s.Logger.Info("group membership changed", "polled_group", target.id, "nodes", formatNodes(nodes))
+	s.Logger.Info("group membership changed", "polled_group", target.id, "nodes", nodelist.FormatNodes(nodes))
 	return s.runTransaction(func(changes *changeSet) error {
 		if s.removedGroupIDs[target.id] {
 			return nil
 		}
-		edited := changes.editGroup(target.record)
+		edited := changes.EditGroup(target.record)
 		edited.Nodes, edited.LearnerIds = nodes, learnerIDs
-		if hasSameNodes(nodes, target.record.Nodes) {
+		if nodelist.HasSameNodes(nodes, target.record.Nodes) {
 			return nil
 		}
 		for id := range s.trackers {
 			if move := s.moves[id]; move.Move.DestinationGroup == target.id {
-				changes.editMove(move).Revision++
+				changes.EditMove(move).Revision++
 			}
 		}
 		return nil

@@ -45,22 +45,22 @@ func (s *session) admitMoves(changes *changeSet) {
 	}
 	moves := make([]*clusterpb.MoveRecord, 0, len(s.openMoveIDs)+1)
 	for _, id := range s.openMoveIDs {
-		if edited := changes.moves[id]; edited != nil {
+		if edited := changes.Moves[id]; edited != nil {
 			moves = append(moves, edited)
 		} else {
 			moves = append(moves, s.moves[id])
 		}
 	}
-	for id := s.lastID + 1; id <= changes.lastID; id++ {
-		if added := changes.moves[id]; added != nil {
+	for id := s.lastID + 1; id <= changes.LastID; id++ {
+		if added := changes.Moves[id]; added != nil {
 			moves = append(moves, added)
 		}
 	}
 	for _, record := range selectAdmissibleMoves(moves, s.Config, s.outages) {
-		edited := changes.editMove(record)
+		edited := changes.EditMove(record)
 		markRunning(edited)
-		edited.SourceHistory = s.recorder.getLogHistory(edited.Move.SourceGroup)
-		edited.DestinationHistory = s.recorder.getLogHistory(edited.Move.DestinationGroup)
+		edited.SourceHistory = s.recorder.GetLogHistory(edited.Move.SourceGroup)
+		edited.DestinationHistory = s.recorder.GetLogHistory(edited.Move.DestinationGroup)
 	}
 }
 
@@ -72,7 +72,7 @@ func markRunning(record *clusterpb.MoveRecord) {
 // evictEndedMoves adds to changes the deletion of the oldest moves over MaxEndedMoves. It requires mutex.
 func (s *session) evictEndedMoves(changes *changeSet) {
 	excessCount := len(s.endedMoveIDs) - s.MaxEndedMoves
-	for id, record := range changes.moves {
+	for id, record := range changes.Moves {
 		if ownership.HasEnded(record) && !ownership.HasEnded(s.moves[id]) {
 			excessCount++
 		}
@@ -81,8 +81,8 @@ func (s *session) evictEndedMoves(changes *changeSet) {
 		if excessCount <= 0 {
 			return
 		}
-		if changes.moves[id] == nil && !ownership.NeedsTracker(s.moves[id]) {
-			changes.moves[id] = nil
+		if changes.Moves[id] == nil && !ownership.NeedsTracker(s.moves[id]) {
+			changes.Moves[id] = nil
 			excessCount--
 		}
 	}

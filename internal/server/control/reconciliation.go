@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -44,10 +45,10 @@ func (t groupTable) GetGroup(id uint64) ownership.Group {
 	if target == nil {
 		return ownership.Group{}
 	}
-	progress, poll := t.session.recorder.getProgress(id), target.getLatestPoll()
+	progress, poll := t.session.recorder.GetProgress(id), target.getLatestPoll()
 	return ownership.Group{
-		Record: target.record, History: getHistory(progress), IsRecovering: isForcedRecoveryInProgress(progress),
-		IsAnswering: poll.isAnswered, PolledHistory: getHistory(poll.status), HasOutage: t.session.outages.includes(id),
+		Record: target.record, History: logprogress.GetHistory(progress), IsRecovering: logprogress.IsForcedRecoveryInProgress(progress),
+		IsAnswering: poll.isAnswered, PolledHistory: logprogress.GetHistory(poll.status), HasOutage: t.session.outages.includes(id),
 	}
 }
 
@@ -107,13 +108,13 @@ func (r *reconciliation) runRound(ctx context.Context) (findings ownership.Findi
 
 func (c *changeSet) addActions(actions ownership.Actions) {
 	for _, entry := range actions.Entries {
-		c.entries[entry.Name] = entry
+		c.Entries[entry.Name] = entry
 	}
 	for _, record := range actions.Moves {
-		c.moves[record.Move.Id] = record
+		c.Moves[record.Move.Id] = record
 	}
 	for _, record := range actions.Groups {
-		c.groups[record.Id] = record
+		c.Groups[record.Id] = record
 	}
 }
 

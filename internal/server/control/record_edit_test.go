@@ -20,7 +20,7 @@ func (s *session) getMoveSpec(id uint64) (*clusterpb.MoveRecord, *clusterpb.Move
 func (s *session) editMoveRecord(id uint64, edit func(*clusterpb.MoveRecord)) error {
 	return s.runTransaction(func(changes *changeSet) error {
 		if record := s.moves[id]; ownership.NeedsTracker(record) {
-			edit(changes.editMove(record))
+			edit(changes.EditMove(record))
 		}
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
 
 // Records from old disks can lack a data group. Each data group therefore stores a registry of the groups, before a new
@@ -43,14 +44,14 @@ func (s *session) updateRegistries() {
 // buildRegistry returns nil if the records can be old, or have given no group an operation.
 func (s *session) buildRegistry() *bulkmoverpb.GroupRegistry {
 	registry := &bulkmoverpb.GroupRegistry{
-		ControlIncarnation: s.Store.GetIncarnation(), ControlNodes: sortNodes(s.Store.GetJoinedMembers().GetNodes()),
+		ControlIncarnation: s.Store.GetIncarnation(), ControlNodes: nodelist.SortNodes(s.Store.GetJoinedMembers().GetNodes()),
 		DataGroups: map[uint64]*bulkmoverpb.GroupRegistry_NodeList{},
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for id, target := range s.groups {
 		if target.record.GetLastId() > 0 {
-			registry.DataGroups[id] = &bulkmoverpb.GroupRegistry_NodeList{Nodes: listVoters(target.record)}
+			registry.DataGroups[id] = &bulkmoverpb.GroupRegistry_NodeList{Nodes: nodelist.ListVoters(target.record)}
 		}
 	}
 	if !s.areRecordsConfirmed() || len(registry.DataGroups) == 0 {
@@ -66,7 +67,7 @@ func includesRegistry(stored, expected *bulkmoverpb.GroupRegistry) bool {
 		}
 	}
 	return stored.GetControlIncarnation() == expected.ControlIncarnation &&
-		hasSameNodes(stored.GetControlNodes(), expected.ControlNodes)
+		nodelist.HasSameNodes(stored.GetControlNodes(), expected.ControlNodes)
 }
 
 // isOwnRegistry is false for the registry of a group from an earlier cluster with the same cluster ID.
@@ -79,7 +80,7 @@ func (s *session) isOwnRegistry(registry *bulkmoverpb.GroupRegistry) bool {
 func (s *session) addUnknownGroups(registry *bulkmoverpb.GroupRegistry) error {
 	listUnknownGroups := func() (records []*clusterpb.GroupRecord) {
 		for id, list := range registry.GetDataGroups() {
-			if s.groups[id] == nil && !s.removedGroupIDs[id] && validateNodes(list.GetNodes()) == nil {
+			if s.groups[id] == nil && !s.removedGroupIDs[id] && nodelist.ValidateNodes(list.GetNodes()) == nil {
 				records = append(records, &clusterpb.GroupRecord{Id: id, Nodes: list.Nodes, RegisteredNodes: list.Nodes, LastId: new(uint64)})
 			}
 		}
@@ -94,7 +95,7 @@ func (s *session) addUnknownGroups(registry *bulkmoverpb.GroupRegistry) error {
 	return s.runTransaction(func(changes *changeSet) error {
 		for _, record := range listUnknownGroups() {
 			s.Logger.Error("the control group's disks are older than a data group", "unknown_group", record.Id)
-			changes.groups[record.Id] = record
+			changes.Groups[record.Id] = record
 		}
 		return nil
 	})
@@ -111,9 +112,9 @@ func (w RecorderServer) AnnounceGroup(ctx context.Context, status *bulkmoverpb.G
 		return nil, err
 	}
 	current.recordForeignAnnouncement(status)
-	current.recorder.recordIndirectStatus(status)
+	current.recorder.RecordIndirectStatus(status)
 	// Commands follow the polls, so they must not be led to an abandoned history.
-	recorded := current.recorder.getLogHistory(status.Id)
+	recorded := current.recorder.GetLogHistory(status.Id)
 	isOwnGroup := recorded.Incarnation == 0 && current.isOwnRegistry(registry) ||
 		status.Incarnation == recorded.Incarnation && status.RestoreCount >= recorded.RestoreCount
 	current.mutex.RLock()
@@ -122,14 +123,14 @@ func (w RecorderServer) AnnounceGroup(ctx context.Context, status *bulkmoverpb.G
 		return nil, err
 	}
 	target := current.groups[status.Id]
-	if nodes := listMembers(status); current.isOwnRegistry(registry) && recorded.Incarnation != 0 &&
-		status.Incarnation != recorded.Incarnation && status.PartitionCount > 0 && !hasSameNodes(nodes, target.record.Nodes) {
+	if nodes := nodelist.ListMembers(status); current.isOwnRegistry(registry) && recorded.Incarnation != 0 &&
+		status.Incarnation != recorded.Incarnation && status.PartitionCount > 0 && !nodelist.HasSameNodes(nodes, target.record.Nodes) {
 		target.duplicate.Store(&duplicateGroup{nodes: nodes, partitionCount: status.PartitionCount, announcedAt: time.Now()})
 	}
 	if isOwnGroup && !target.getLatestPoll().isAnswered {
-		unknownNodes := slices.DeleteFunc(listMembers(status),
-			func(node *bulkmoverpb.NodeAddress) bool { return containsNode(target.record.Nodes, node.Id) })
-		target.caller.SetAddresses(slices.Concat(listCallAddresses(target.record), listPeerAddresses(target.id, unknownNodes)))
+		unknownNodes := slices.DeleteFunc(nodelist.ListMembers(status),
+			func(node *bulkmoverpb.NodeAddress) bool { return nodelist.ContainsNode(target.record.Nodes, node.Id) })
+		target.caller.SetAddresses(slices.Concat(nodelist.ListCallAddresses(target.record), nodelist.ListPeerAddresses(target.id, unknownNodes)))
 	}
 	return &bulkmoverpb.Empty{}, nil
 }
@@ -148,7 +149,7 @@ func (g *group) describeDuplicate() string {
 		return ""
 	}
 	return fmt.Sprintf("Nodes %s form a second group %d, which serves %d partitions that the directory does not assign to it. "+
-		"Stop them; 'bulkmover node export' lists and saves those partitions.", formatNodes(duplicate.nodes), g.id, duplicate.partitionCount)
+		"Stop them; 'bulkmover node export' lists and saves those partitions.", nodelist.FormatNodes(duplicate.nodes), g.id, duplicate.partitionCount)
 }
 
 // findOtherControlGroup returns the control nodes of registry that are no members of this control group, and follow a
@@ -158,6 +159,6 @@ func (s *session) findOtherControlGroup(registry *bulkmoverpb.GroupRegistry) []*
 	return slices.DeleteFunc(slices.Clone(registry.GetControlNodes()), func(node *bulkmoverpb.NodeAddress) bool {
 		ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 		defer cancel()
-		return containsNode(members, node.Id) || s.fetchReplicaStatus(ctx, controlGroupID, node).GetLeaderNodeId() == 0
+		return nodelist.ContainsNode(members, node.Id) || s.fetchReplicaStatus(ctx, controlGroupID, node).GetLeaderNodeId() == 0
 	})
 }

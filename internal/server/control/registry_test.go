@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -112,7 +113,7 @@ func TestCopiesOfReplacedControlNodesStartNothingBesideTheirSuccessors(t *testin
 	restoreRecords, successors := c.backUpRecords(), &fakeGroup{log: c.log, leaderNodeID: 100, catalog: catalog.New(nil)}
 	oldMembers, newNodes := &clusterpb.GroupAddress{Nodes: c.groups[0].nodes}, []*bulkmoverpb.NodeAddress{successors.startNode(t, 100)}
 	c.log.runLocked(func() { c.log.members = &clusterpb.GroupAddress{Nodes: newNodes} })
-	waitUntil(t, "group 1 knows the new control node", func() bool { return hasSameNodes(c.groups[1].getRegistry().GetControlNodes(), newNodes) })
+	waitUntil(t, "group 1 knows the new control node", func() bool { return nodelist.HasSameNodes(c.groups[1].getRegistry().GetControlNodes(), newNodes) })
 	restoreRecords()
 	c.log.runLocked(func() { c.log.members, c.log.unprovenStartID = oldMembers, c.log.unprovenStartID+1 })
 	c.waitForConflict(0, "belong to a later one")

@@ -7,6 +7,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
 
 // A group that is removed before it has confirmed a creation or a drop can return and serve that partition. The name
@@ -17,7 +18,7 @@ import (
 func (s *session) reserveUnconfirmedNames(changes *changeSet, removed *clusterpb.GroupRecord) {
 	for name, entry := range s.entries {
 		if entry.Group == removed.Id {
-			changes.entries[name], removed.ReservedNames = nil, append(removed.ReservedNames, name)
+			changes.Entries[name], removed.ReservedNames = nil, append(removed.ReservedNames, name)
 			s.releaseSources(changes, name)
 		}
 	}
@@ -45,7 +46,7 @@ func (s *session) checkNameNotReserved(name string) error {
 // dropReservedNames returns once the names are free, or the session has ended.
 func (s *session) dropReservedNames(removed *clusterpb.GroupRecord) {
 	target := &group{
-		id: removed.Id, leader: clustergrpc.NewPeerClient(s.Pool.NewGroupCaller(listCallAddresses(removed))), recorder: s.recorder,
+		id: removed.Id, leader: clustergrpc.NewPeerClient(s.Pool.NewGroupCaller(nodelist.ListCallAddresses(removed))), recorder: s.recorder,
 	}
 	for _, name := range removed.ReservedNames {
 		// This ID supersedes each operation that the records have sent to the group, and no other.
@@ -58,7 +59,7 @@ func (s *session) dropReservedNames(removed *clusterpb.GroupRecord) {
 	}
 	// A failed write ends the session, and the next one repeats the drops.
 	_ = s.runTransaction(func(changes *changeSet) error {
-		changes.editGroup(removed).ReservedNames = nil
+		changes.EditGroup(removed).ReservedNames = nil
 		return nil
 	})
 }

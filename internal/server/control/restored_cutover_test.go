@@ -68,7 +68,7 @@ func TestCommitThatAppliesAfterTheRestoreOfItsDestinationIsReverted(t *testing.T
 	c.applyCommand(1, &clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: commit}})
 	c.requireSourceIsOnlyOwner(move)
 	requireEqual(t, "whether the restored group needs an index of its abandoned history",
-		current.recorder.getProgress(2).CommittedIndex >= abandonedIndex, false)
+		current.recorder.GetProgress(2).CommittedIndex >= abandonedIndex, false)
 }
 
 func TestRevokedMoveThatARebuiltDestinationActivatesIsCompleted(t *testing.T) {

@@ -22,7 +22,7 @@ type memberLog struct {
 // selectRestoredNodes returns GroupProgress.restored_node_ids: the members in the most recent log among the recorded
 // nodes of target that run.
 func (s *session) selectRestoredNodes(ctx context.Context, target *group) []uint64 {
-	nodes, reports := s.getNodes(target), s.recorder.listAdmissionWaitReports(target.id)
+	nodes, reports := s.getNodes(target), s.recorder.ListAdmissionWaitReports(target.id)
 	recordedIDs := (&clusterpb.GroupAddress{Nodes: nodes}).NewRoute().NodeIds
 	if !slices.ContainsFunc(recordedIDs, func(id uint64) bool {
 		return reports[id].GetFenceReason() != "" && !slices.Equal(reports[id].LogNodeIds, recordedIDs)
@@ -71,11 +71,11 @@ func (s *session) fetchMemberLog(ctx context.Context, groupID uint64, node *bulk
 // hasOtherRestoredNodes reports whether the restore in progress excludes a node that a new one would include, because
 // the operator has started or stopped nodes since.
 func (s *session) hasOtherRestoredNodes(ctx context.Context, target *group) bool {
-	restoredIDs := s.recorder.getProgress(target.id).RestoredNodeIds
+	restoredIDs := s.recorder.GetProgress(target.id).RestoredNodeIds
 	if len(restoredIDs) == 0 {
 		return false
 	}
-	reports := s.recorder.listAdmissionWaitReports(target.id)
+	reports := s.recorder.ListAdmissionWaitReports(target.id)
 	return slices.ContainsFunc(s.selectRestoredNodes(ctx, target), func(id uint64) bool {
 		return reports[id].GetFenceReason() != "" && !slices.Contains(restoredIDs, id)
 	})

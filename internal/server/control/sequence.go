@@ -117,7 +117,7 @@ func (a *orderedAction) recordRefusal(refusal error) error {
 
 // setMinSequenceNumber evicts the object with the lowest number if there are too many. It requires mutex.
 func (a *orderedAction) setMinSequenceNumber(changes *changeSet, number uint64) {
-	changes.minSequenceNumbers[a.object] = number
+	changes.MinSequenceNumbers[a.object] = number
 	if a.minSequenceNumbers[a.object] != 0 || len(a.minSequenceNumbers) < maxSequencedObjects {
 		return
 	}
@@ -127,14 +127,14 @@ func (a *orderedAction) setMinSequenceNumber(changes *changeSet, number uint64) 
 			oldestObject, lowestNumber = object, other
 		}
 	}
-	changes.minSequenceNumbers[oldestObject] = 0
-	changes.minSequenceNumbers[evictedObjects] = max(lowestNumber, a.minSequenceNumbers[evictedObjects])
+	changes.MinSequenceNumbers[oldestObject] = 0
+	changes.MinSequenceNumbers[evictedObjects] = max(lowestNumber, a.minSequenceNumbers[evictedObjects])
 }
 
 // applySequenceNumbers requires mutex.
 func (s *session) applySequenceNumbers(changes *changeSet) {
-	s.reservation = cmp.Or(changes.reservation, s.reservation)
-	for object, number := range changes.minSequenceNumbers {
+	s.reservation = cmp.Or(changes.Reservation, s.reservation)
+	for object, number := range changes.MinSequenceNumbers {
 		if s.minSequenceNumbers[object] = number; number == 0 {
 			delete(s.minSequenceNumbers, object)
 		}

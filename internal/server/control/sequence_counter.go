@@ -2,13 +2,11 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"math"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 )
 
 // This file issues sequence numbers. A number is used only once a durable reservation covers it, and each session starts
@@ -19,9 +17,6 @@ const (
 	sequenceStep = 2
 	// reservationSize is the count of numbers that one write reserves.
 	reservationSize = 1024
-	// reservationObjectPrefix and a term form the object under which a reservation is stored. The previous release loads
-	// it as the number of an object, and so continues above it too.
-	reservationObjectPrefix = "reserved/"
 	// A leader of the previous release issues numbers from term << unreservedTermShift, modulo 2^64, or from the highest
 	// stored one. It stores only its term, and is taken to have used at most unreservedCount numbers.
 	unreservedTermShift = 32
@@ -30,33 +25,20 @@ const (
 	maxSkipDivisor = 1024
 )
 
-// sequenceReservation says that no leader through term has issued a number of limit or more.
-type sequenceReservation struct{ term, limit uint64 }
-
-func formatReservationKey(term uint64) string {
-	return fmt.Sprintf("%s%s%d", sequenceKeyPrefix, reservationObjectPrefix, term)
-}
-
-// parseReservationTerm is the inverse of formatReservationKey.
-func parseReservationTerm(key string) (term uint64, isReservation bool) {
-	term, err := strconv.ParseUint(strings.TrimPrefix(key, sequenceKeyPrefix+reservationObjectPrefix), 10, 64)
-	return term, err == nil && key == formatReservationKey(term)
-}
-
 // computeSequenceStart returns a number that is at least as high as every one that was issued before a session in term
 // loaded records.
 //
 // Records from old disks lack later reservations. Such a start raises the term to the Unix time in milliseconds, so
 // skipping one reservation for each term passes all that were made at a rate below one per millisecond.
 func computeSequenceStart(records *changeSet, term uint64) uint64 {
-	start := max(records.reservation.limit, records.unreservedTerm<<unreservedTermShift)
-	for _, number := range records.minSequenceNumbers {
+	start := max(records.Reservation.Limit, records.UnreservedTerm<<unreservedTermShift)
+	for _, number := range records.MinSequenceNumbers {
 		start = max(start, number)
 	}
-	termCount := term - min(term, max(records.reservation.term, records.unreservedTerm))
+	termCount := term - min(term, max(records.Reservation.Term, records.UnreservedTerm))
 	maxSkippedCount := (math.MaxUint64 - start) / maxSkipDivisor
 	skippedCount := min(termCount, maxSkippedCount/reservationSize) * reservationSize
-	if records.unreservedTerm != 0 {
+	if records.UnreservedTerm != 0 {
 		skippedCount += unreservedCount
 	}
 	return start + min(skippedCount, maxSkippedCount)
@@ -83,9 +65,9 @@ func (s *session) issueSequenceNumber(changes *changeSet) (uint64, error) {
 	if s.sequence.last > math.MaxUint64-sequenceStep-reservationSize {
 		return 0, bulkmoverpb.NewInvalid("the sequence numbers are exhausted at %d", s.sequence.last)
 	}
-	if s.sequence.last += sequenceStep; s.sequence.last >= s.reservation.limit {
-		changes.reservation = sequenceReservation{term: s.term, limit: s.sequence.last + reservationSize}
-		changes.replacedReservationTerm = s.reservation.term
+	if s.sequence.last += sequenceStep; s.sequence.last >= s.reservation.Limit {
+		changes.Reservation = controlrecord.SequenceReservation{Term: s.term, Limit: s.sequence.last + reservationSize}
+		changes.ReplacedReservationTerm = s.reservation.Term
 	}
 	return s.sequence.last, nil
 }

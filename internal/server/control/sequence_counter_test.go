@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 )
 
 // lastTermBeforeWrap is a Unix time in milliseconds whose shift by unreservedTermShift is the closest to 2^64.
@@ -17,7 +18,7 @@ const lastTermBeforeWrap = 420<<32 - 1
 
 // startTerm elects a leader in term, after it has stored records.
 func (c *testCluster) startTerm(term uint64, records map[string]*clusterpb.ControlRecord) {
-	mutations, err := encodeRecords(records)
+	mutations, err := controlrecord.EncodeRecords(records)
 	requireNoError(c.t, err)
 	c.log.runLocked(func() {
 		c.log.term = term
@@ -66,8 +67,8 @@ func TestSequenceNumbersContinueAboveThoseOfThePreviousRelease(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 0, Config{})
 			c.startTerm(test.term+1, map[string]*clusterpb.ControlRecord{
-				loadedTermKey:                 {Kind: &clusterpb.ControlRecord_LoadedTerm{LoadedTerm: test.term}},
-				sequenceKeyPrefix + "group/1": {Kind: &clusterpb.ControlRecord_MinSequenceNumber{MinSequenceNumber: test.storedNumber}},
+				controlrecord.LoadedTermKey:                 {Kind: &clusterpb.ControlRecord_LoadedTerm{LoadedTerm: test.term}},
+				controlrecord.SequenceKeyPrefix + "group/1": {Kind: &clusterpb.ControlRecord_MinSequenceNumber{MinSequenceNumber: test.storedNumber}},
 			})
 			// This leader issues no number, and must leave the evidence to the next one.
 			c.waitForSession()
@@ -104,7 +105,7 @@ func TestSequenceNumbersRiseAcrossRestoresAndFailedWrites(t *testing.T) {
 		}
 	}
 	c.log.runLocked(func() {
-		requireEqual(t, "the count of stored reservations", strings.Count(fmt.Sprint(c.log.records), reservationObjectPrefix), 1)
+		requireEqual(t, "the count of stored reservations", strings.Count(fmt.Sprint(c.log.records), controlrecord.ReservationObjectPrefix), 1)
 	})
 }
 
@@ -112,14 +113,14 @@ func TestSequenceNumbersRiseAcrossRestoresAndFailedWrites(t *testing.T) {
 func TestSequenceNumbersOutlastRebootsNearTheirLimit(t *testing.T) {
 	t.Parallel()
 	records, term := newChangeSet(0), uint64(lastTermBeforeWrap)
-	records.unreservedTerm = term
+	records.UnreservedTerm = term
 	for range 3650 {
 		term += 86_400_000
 		limit := computeSequenceStart(records, term) + reservationSize
-		requireEqual(t, "whether the limit rises", limit > records.reservation.limit, true)
-		records.reservation, records.unreservedTerm = sequenceReservation{term: term, limit: limit}, 0
+		requireEqual(t, "whether the limit rises", limit > records.Reservation.Limit, true)
+		records.Reservation, records.UnreservedTerm = controlrecord.SequenceReservation{Term: term, Limit: limit}, 0
 	}
-	requireEqual(t, "whether 10^8 numbers remain", math.MaxUint64-records.reservation.limit > 1e8, true)
+	requireEqual(t, "whether 10^8 numbers remain", math.MaxUint64-records.Reservation.Limit > 1e8, true)
 }
 
 func TestExhaustedSequenceNumbersDoNotWrap(t *testing.T) {

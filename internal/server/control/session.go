@@ -13,6 +13,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -26,7 +28,7 @@ type session struct {
 	workers sync.WaitGroup
 	// loadTime, recorder and sequence are set before the session serves a call.
 	loadTime time.Time
-	recorder *progressRecorder
+	recorder *logprogress.Recorder
 	sequence sequenceCounter
 	// unresolvedWriteTerm is the Service's. It is set before the load.
 	unresolvedWriteTerm *atomic.Uint64
@@ -61,7 +63,7 @@ type session struct {
 	// minSequenceNumbers has, by object, the lowest sequence number of a request that may change it.
 	minSequenceNumbers map[string]uint64
 	// reservation is durable, and covers every sequence number that has been used.
-	reservation sequenceReservation
+	reservation controlrecord.SequenceReservation
 	// trackers has an element for each move for which ownership.NeedsTracker holds.
 	trackers map[uint64]*moveTracker
 	// intents has an element for each unfinished creation or drop, by operation ID.
@@ -124,7 +126,7 @@ func (s *session) watchLeadership() {
 // writeBarrier must precede the load. A write that failed earlier in this term may still be in the log, uncommitted,
 // where Load would not see it. The barrier commits after it. Without such a write, full disks do not prevent the load.
 func (s *session) writeBarrier() error {
-	err := s.writeMutations([]*bulkmoverpb.Mutation{{Key: []byte(barrierKey), Delete: true}})
+	err := s.writeMutations([]*bulkmoverpb.Mutation{{Key: []byte(controlrecord.BarrierKey), Delete: true}})
 	if getReason(err) == bulkmoverpb.Refusal_REASON_OVERLOADED && s.unresolvedWriteTerm.Load() != s.term {
 		// The load's own transaction can be refused too, so this limits the rate of loads.
 		return notify.Sleep(s.ctx, retryInterval)
@@ -138,30 +140,30 @@ func (s *session) loadRecords() error {
 		return fmt.Errorf("write the barrier record: %w", err)
 	}
 	records := newChangeSet(0)
-	if err := s.Store.Load(s.ctx, s.term, records.decodeRecord); err != nil {
+	if err := s.Store.Load(s.ctx, s.term, records.DecodeRecord); err != nil {
 		return err
 	}
 	reopenUnrevokedMoves(records)
 	var upgradedGroupIDs []uint64
-	for id, record := range records.groups {
+	for id, record := range records.Groups {
 		if record.LastId == nil && !record.Removed {
-			record.LastId, upgradedGroupIDs = new(records.lastID), append(upgradedGroupIDs, id)
+			record.LastId, upgradedGroupIDs = new(records.LastID), append(upgradedGroupIDs, id)
 		}
 	}
-	if !wereConfirmed(records.groups, s.Store.GetUnprovenStartID()) {
+	if !wereConfirmed(records.Groups, s.Store.GetUnprovenStartID()) {
 		s.announcementDeadline = time.Now().Add(announcementPeriod)
 	}
-	records.groups[controlGroupID] = s.getControlRecord()
-	s.loadTime, s.recorder = time.Now(), newProgressRecorder(records.progress)
+	records.Groups[controlGroupID] = s.getControlRecord()
+	s.loadTime, s.recorder = time.Now(), logprogress.NewRecorder(records.Progress)
 	s.sequence.raiseLast(computeSequenceStart(records, s.term))
-	s.hasPredecessor = records.lastID > 0
+	s.hasPredecessor = records.LastID > 0
 	s.workers.Go(s.runProgressSaves)
 	s.applyChanges(records)
-	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.groups),
-		"partition_count", len(records.entries), "move_count", len(records.moves))
+	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.Groups),
+		"partition_count", len(records.Entries), "move_count", len(records.Moves))
 	err := s.runTransaction(func(changes *changeSet) error {
 		for _, id := range upgradedGroupIDs {
-			changes.editGroup(s.groups[id].record)
+			changes.EditGroup(s.groups[id].record)
 		}
 		// The limits may be higher than those of the previous leader.
 		s.admitMoves(changes)
@@ -186,18 +188,18 @@ func (s *session) runTransaction(build func(changes *changeSet) error) error {
 	s.mutex.RLock()
 	changes := newChangeSet(s.lastID)
 	err := build(changes)
-	if err == nil && len(changes.moves) > 0 {
+	if err == nil && len(changes.Moves) > 0 {
 		s.admitMoves(changes)
 		s.evictEndedMoves(changes)
 	}
 	s.mutex.RUnlock()
-	if err != nil || changes.isEmpty() {
+	if err != nil || changes.IsEmpty() {
 		return err
 	}
-	if len(changes.moves) > 0 {
-		changes.progress = s.recorder.getUnsavedHistories()
+	if len(changes.Moves) > 0 {
+		changes.Progress = s.recorder.GetUnsavedHistories()
 	}
-	mutations, err := changes.encodeMutations()
+	mutations, err := changes.EncodeMutations()
 	if err != nil {
 		return bulkmoverpb.NewInvalid("%v", err)
 	}
@@ -235,20 +237,20 @@ func (s *session) writeMutations(mutations []*bulkmoverpb.Mutation) error {
 func (s *session) applyChanges(changes *changeSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.lastID = changes.lastID
+	s.lastID = changes.LastID
 	s.applySequenceNumbers(changes)
-	s.recorder.applyRebuiltProgress(changes.rebuiltProgress)
-	if changes.groupChanges != nil {
-		s.groupChanges = changes.groupChanges
+	s.recorder.ReplaceProgress(changes.RebuiltProgress)
+	if changes.GroupChanges != nil {
+		s.groupChanges = changes.GroupChanges
 	}
-	for _, record := range changes.groups {
+	for _, record := range changes.Groups {
 		s.applyGroup(record)
 	}
-	for name, entry := range changes.entries {
+	for name, entry := range changes.Entries {
 		s.applyEntry(name, entry, changes.intent)
 	}
-	for _, id := range slices.Sorted(maps.Keys(changes.moves)) {
-		s.applyMove(id, changes.moves[id])
+	for _, id := range slices.Sorted(maps.Keys(changes.Moves)) {
+		s.applyMove(id, changes.Moves[id])
 	}
 	s.changed.Broadcast()
 }

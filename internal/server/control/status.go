@@ -175,7 +175,7 @@ func (s *session) collectGroupStatuses(
 	for index, target := range groups {
 		refreshes.Go(func() {
 			polls[index] = target.waitForPoll(ctx, minStartTime)
-			status.Groups[index] = s.recorder.addAdmissionWaitReasons(s.buildGroupStatus(target, polls[index]))
+			status.Groups[index] = s.recorder.AddAdmissionWaitReasons(s.buildGroupStatus(target, polls[index]))
 		})
 	}
 	refreshes.Wait()

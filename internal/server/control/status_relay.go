@@ -11,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
 
 // runRelayedPolls records the progress of the groups that only other nodes reach, until the session ends.
@@ -21,7 +22,7 @@ func (s *session) runRelayedPolls() {
 				return
 			}
 			if status := s.fetchRelayedStatus(ctx, target); status != nil {
-				s.recorder.recordIndirectStatus(status)
+				s.recorder.RecordIndirectStatus(status)
 			}
 		})
 	}
@@ -31,10 +32,10 @@ func (s *session) runRelayedPolls() {
 func (s *session) listRelays() []clusterpb.PeerAddress {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	relays := listCallAddresses(s.groups[controlGroupID].record)
+	relays := nodelist.ListCallAddresses(s.groups[controlGroupID].record)
 	for id, other := range s.groups {
 		if id != controlGroupID && other.getLatestPoll().isAnswered {
-			return slices.Concat(relays, listCallAddresses(other.record))
+			return slices.Concat(relays, nodelist.ListCallAddresses(other.record))
 		}
 	}
 	return relays
@@ -46,7 +47,7 @@ func (s *session) fetchRelayedStatus(ctx context.Context, target *group) (relaye
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := &clusterpb.GetGroupStatusRequest{
-		RelayedGroup: &clusterpb.GroupAddress{Id: target.id, Nodes: s.getNodes(target)}, Progress: s.recorder.getProgress(target.id),
+		RelayedGroup: &clusterpb.GroupAddress{Id: target.id, Nodes: s.getNodes(target)}, Progress: s.recorder.GetProgress(target.id),
 	}
 	var calls sync.WaitGroup
 	var firstAnswer sync.Once

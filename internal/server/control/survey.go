@@ -9,6 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -20,7 +21,7 @@ func getOwnershipVersion(status *bulkmoverpb.GroupStatus) ownershipVersion {
 	if digest := status.Inventory.GetOwnershipDigest(); digest != 0 {
 		return ownershipVersion{digest: digest}
 	}
-	return ownershipVersion{0, getCheckedTerm(status), status.Inventory.GetHighestOperationId(), status.PartitionCount}
+	return ownershipVersion{0, logprogress.GetCheckedTerm(status), status.Inventory.GetHighestOperationId(), status.PartitionCount}
 }
 
 // claimCache has the claims of each data group that has a leader.
@@ -64,7 +65,7 @@ func (s *session) listGroupsIfOldRecordsAreAwaited() []uint64 {
 
 // awaitsDirectory reports whether the group of status needs an ApplyDirectoryOwnership. It requires mutex.
 func (s *session) awaitsDirectory(status *bulkmoverpb.GroupStatus) bool {
-	return groupTable{s}.GetGroup(status.Id).AwaitsDirectory(ownership.NewInventory(status, hasCheckedLeader(status)))
+	return groupTable{s}.GetGroup(status.Id).AwaitsDirectory(ownership.NewInventory(status, logprogress.HasCheckedLeader(status)))
 }
 
 // refreshClaims lists the partitions of each group whose latest poll differs from cache, and returns their IDs.
@@ -124,7 +125,7 @@ func (s *session) fetchInventories(ctx context.Context, groupIDs []uint64) map[u
 func newSurvey(statuses map[uint64]*bulkmoverpb.GroupStatus) ownership.Survey {
 	survey := ownership.Survey{}
 	for id, status := range statuses {
-		survey[id] = ownership.NewInventory(status, hasCheckedLeader(status))
+		survey[id] = ownership.NewInventory(status, logprogress.HasCheckedLeader(status))
 	}
 	return survey
 }

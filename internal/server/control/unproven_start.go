@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -63,7 +64,7 @@ func (s *session) describeAwaitedReports(groupIDs []uint64) string {
 	for _, id := range groupIDs {
 		if nodes := s.groups[id].otherControlNodes; len(nodes) > 0 {
 			return fmt.Sprintf("only one control group runs. Nodes %s belong to a later one; stop the nodes that they have replaced",
-				formatNodes(nodes))
+				nodelist.FormatNodes(nodes))
 		}
 		ids = append(ids, strconv.FormatUint(id, 10))
 	}
@@ -79,7 +80,7 @@ func (s *session) compareWaitingLogs(target *group) error {
 	if ownership.HasReported(record, startID) {
 		return nil
 	}
-	voters, reports, knownLogCount := listVoters(record), s.recorder.listAdmissionWaitReports(target.id), 0
+	voters, reports, knownLogCount := nodelist.ListVoters(record), s.recorder.ListAdmissionWaitReports(target.id), 0
 	for _, voter := range voters {
 		if report, isFenced := reports[voter.Id]; isFenced && report.HighestOperationId != nil &&
 			report.GetHighestOperationId() <= record.GetLastId() {
@@ -121,7 +122,7 @@ func (a *orderedAction) declareGroupsLost(
 			if err := a.checkDataGroup(id); err != nil {
 				return err
 			}
-			changes.editGroup(a.groups[id].record).IsDeclaredLost = true
+			changes.EditGroup(a.groups[id].record).IsDeclaredLost = true
 		}
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 )
 
 // A restore stops serving each store that the directory does not assign to its group. The directory of an earlier release can
@@ -15,11 +16,11 @@ import (
 
 // checkUpgradedEntries must precede a fence. status lists the owned partitions, and is from a poll that began at startTime.
 func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupStatus, startTime time.Time) error {
-	if s.getGroupRecord(target).HasCheckedEntries || !hasCheckedLeader(status) || s.findOldRecords() != "" {
+	if s.getGroupRecord(target).HasCheckedEntries || !logprogress.HasCheckedLeader(status) || s.findOldRecords() != "" {
 		return nil
 	}
 	// The disks of a group that is being restored can have partitions that were dropped since.
-	isInForcedRecovery := status.RestoreCount < s.recorder.getProgress(target.id).RestoreCount
+	isInForcedRecovery := status.RestoreCount < s.recorder.GetProgress(target.id).RestoreCount
 	var quarantines []*clusterpb.QuarantinePartition
 	err := s.runTransaction(func(changes *changeSet) error {
 		if s.removedGroupIDs[target.id] {
@@ -33,18 +34,18 @@ func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupS
 				quarantines = append(quarantines, &clusterpb.QuarantinePartition{Partition: name, OperationId: id})
 			case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
 			case entry.Group == target.id && id < entry.OperationId && !isInForcedRecovery:
-				changes.editEntry(entry).ServedOperationId = id
+				changes.EditEntry(entry).ServedOperationId = id
 			case entry.Group != target.id && id > entry.OperationId && owned.Epoch > entry.Epoch &&
 				s.openMoveIDByPartition[name] != id:
-				edited := changes.editEntry(entry)
+				edited := changes.EditEntry(entry)
 				edited.Group, edited.Epoch = target.id, owned.Epoch
 			}
 		}
-		if len(changes.entries) > 0 && s.entryChangedAt.After(startTime) {
+		if len(changes.Entries) > 0 && s.entryChangedAt.After(startTime) {
 			return fmt.Errorf("the directory has changed during the poll of group %d", target.id)
 		}
 		if !isInForcedRecovery && len(quarantines) == 0 {
-			changes.editGroup(target.record).HasCheckedEntries = true
+			changes.EditGroup(target.record).HasCheckedEntries = true
 		}
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 )
 
 func TestRestoreKeepsAStoreThatAnEarlierReleaseServedUnderALaterID(t *testing.T) {
@@ -21,7 +22,7 @@ func TestRestoreKeepsAStoreThatAnEarlierReleaseServedUnderALaterID(t *testing.T)
 			c.groups[1].setLeader(0)
 			current := c.waitForSession().session.Load()
 			requireNoError(t, current.runTransaction(func(changes *changeSet) error {
-				changes.editEntry(current.entries["p"]).OperationId = changes.allocateID()
+				changes.EditEntry(current.entries["p"]).OperationId = changes.AllocateID()
 				return nil
 			}))
 			c.emulateUpgrade(1)
@@ -48,8 +49,8 @@ func TestRestoreKeepsPartitionsThatTheDirectoryOfAnEarlierReleaseHasMissed(t *te
 			c.groups[2].setLeader(0)
 			current := c.waitForSession().session.Load()
 			requireNoError(t, current.runTransaction(func(changes *changeSet) error {
-				entry := changes.editEntry(current.entries["p"])
-				entry.Group, entry.Epoch, entry.CompletedMoveId, changes.entries["unlisted"] = 1, 1, 0, nil
+				entry := changes.EditEntry(current.entries["p"])
+				entry.Group, entry.Epoch, entry.CompletedMoveId, changes.Entries["unlisted"] = 1, 1, 0, nil
 				return nil
 			}))
 			c.emulateUpgrade(2)
@@ -69,7 +70,7 @@ func TestRestoreKeepsPartitionsThatTheDirectoryOfAnEarlierReleaseHasMissed(t *te
 // emulateUpgrade starts a new control leader on a record of the group without has_checked_entries.
 func (c *testCluster) emulateUpgrade(groupID uint64) {
 	c.log.runLocked(func() {
-		key, record := formatGroupKey(groupID), &clusterpb.ControlRecord{}
+		key, record := controlrecord.FormatGroupKey(groupID), &clusterpb.ControlRecord{}
 		requireNoError(c.t, proto.Unmarshal(c.log.records[key], record))
 		record.GetGroup().HasCheckedEntries = false
 		value, err := proto.Marshal(record)

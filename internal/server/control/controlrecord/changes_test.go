@@ -1,4 +1,4 @@
-package control
+package controlrecord
 
 import (
 	"strings"
@@ -22,7 +22,7 @@ func TestDecodeRefusesUnknownRecords(t *testing.T) {
 	} {
 		value, err := proto.Marshal(record)
 		requireNoError(t, err)
-		if err := newChangeSet(0).decodeRecord([]byte("key"), value); err == nil ||
+		if err := NewChanges(0).DecodeRecord([]byte("key"), value); err == nil ||
 			!strings.Contains(err.Error(), expectedText) {
 			t.Errorf("decoding %v returned %v; expected an error with %q", record, err, expectedText)
 		}
@@ -31,30 +31,37 @@ func TestDecodeRefusesUnknownRecords(t *testing.T) {
 
 // FuzzDecodeRecord requires that every accepted record encodes again under its own key.
 func FuzzDecodeRecord(f *testing.F) {
-	seeds := newChangeSet(3)
-	seeds.groups[1] = &clusterpb.GroupRecord{Id: 1}
-	seeds.entries["p"] = &clusterpb.DirectoryEntry{Name: "p", Group: 1}
-	seeds.moves[3] = &clusterpb.MoveRecord{
+	seeds := NewChanges(3)
+	seeds.Groups[1] = &clusterpb.GroupRecord{Id: 1}
+	seeds.Entries["p"] = &clusterpb.DirectoryEntry{Name: "p", Group: 1}
+	seeds.Moves[3] = &clusterpb.MoveRecord{
 		Move: &bulkmoverpb.Move{Id: 3, Options: &bulkmoverpb.MoveOptions{}, Progress: &bulkmoverpb.MoveProgress{}},
 	}
-	mutations, err := seeds.encodeMutations()
+	mutations, err := seeds.EncodeMutations()
 	requireNoError(f, err)
 	for _, mutation := range mutations {
 		f.Add(mutation.Key, mutation.Value)
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
-		changes := newChangeSet(0)
-		if changes.decodeRecord(key, value) != nil || string(key) == loadedTermKey {
+		changes := NewChanges(0)
+		if changes.DecodeRecord(key, value) != nil || string(key) == LoadedTermKey {
 			return
 		}
-		mutations, err := changes.encodeMutations()
+		mutations, err := changes.EncodeMutations()
 		requireNoError(t, err)
 		for _, mutation := range mutations {
 			if string(mutation.Key) == string(key) {
-				requireNoError(t, newChangeSet(0).decodeRecord(key, mutation.Value))
+				requireNoError(t, NewChanges(0).DecodeRecord(key, mutation.Value))
 				return
 			}
 		}
 		t.Fatalf("no mutation has key %q", key)
 	})
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,4 +1,5 @@
-package control
+// Package nodelist validates, compares and converts the lists of a group's nodes.
+package nodelist
 
 import (
 	"cmp"
@@ -12,7 +13,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-func validateNodes(nodes []*bulkmoverpb.NodeAddress) error {
+// ValidateNodes returns a refusal unless nodes can be the members of a group.
+func ValidateNodes(nodes []*bulkmoverpb.NodeAddress) error {
 	if len(nodes) == 0 {
 		return bulkmoverpb.NewInvalid("a group needs at least 1 node")
 	}
@@ -36,22 +38,23 @@ func validateNodes(nodes []*bulkmoverpb.NodeAddress) error {
 	return nil
 }
 
-func sortNodes(nodes []*bulkmoverpb.NodeAddress) []*bulkmoverpb.NodeAddress {
+// SortNodes returns a copy of nodes in order of ID.
+func SortNodes(nodes []*bulkmoverpb.NodeAddress) []*bulkmoverpb.NodeAddress {
 	return slices.SortedFunc(slices.Values(nodes),
 		func(a, b *bulkmoverpb.NodeAddress) int { return cmp.Compare(a.Id, b.Id) })
 }
 
-// listMembers returns the nodes of status in order of ID.
-func listMembers(status *bulkmoverpb.GroupStatus) []*bulkmoverpb.NodeAddress {
+// ListMembers returns the nodes of status in order of ID.
+func ListMembers(status *bulkmoverpb.GroupStatus) []*bulkmoverpb.NodeAddress {
 	var nodes []*bulkmoverpb.NodeAddress
 	for _, node := range status.Nodes {
 		nodes = append(nodes, &bulkmoverpb.NodeAddress{Id: node.Id, Address: node.Address})
 	}
-	return sortNodes(nodes)
+	return SortNodes(nodes)
 }
 
-// listLearnerIDs returns, in order, the IDs of the nodes of status that do not vote.
-func listLearnerIDs(status *bulkmoverpb.GroupStatus) (ids []uint64) {
+// ListLearnerIDs returns, in order, the IDs of the nodes of status that do not vote.
+func ListLearnerIDs(status *bulkmoverpb.GroupStatus) (ids []uint64) {
 	for _, node := range status.Nodes {
 		if !node.Voter {
 			ids = append(ids, node.Id)
@@ -61,27 +64,30 @@ func listLearnerIDs(status *bulkmoverpb.GroupStatus) (ids []uint64) {
 	return ids
 }
 
-func listVoters(record *clusterpb.GroupRecord) []*bulkmoverpb.NodeAddress {
+// ListVoters returns the nodes of record that are not learners.
+func ListVoters(record *clusterpb.GroupRecord) []*bulkmoverpb.NodeAddress {
 	return slices.DeleteFunc(slices.Clone(record.Nodes),
 		func(node *bulkmoverpb.NodeAddress) bool { return slices.Contains(record.LearnerIds, node.Id) })
 }
 
-// listCallAddresses returns the addresses of a group's nodes, those of its voters first.
-func listCallAddresses(record *clusterpb.GroupRecord) []clusterpb.PeerAddress {
-	nodes := listVoters(record)
+// ListCallAddresses returns the addresses of a group's nodes, those of its voters first.
+func ListCallAddresses(record *clusterpb.GroupRecord) []clusterpb.PeerAddress {
+	nodes := ListVoters(record)
 	for _, node := range record.Nodes {
-		if !containsNode(nodes, node.Id) {
+		if !ContainsNode(nodes, node.Id) {
 			nodes = append(nodes, node)
 		}
 	}
-	return listPeerAddresses(record.Id, nodes)
+	return ListPeerAddresses(record.Id, nodes)
 }
 
-func listPeerAddresses(groupID uint64, nodes []*bulkmoverpb.NodeAddress) []clusterpb.PeerAddress {
+// ListPeerAddresses returns the address for a call to each of nodes in groupID.
+func ListPeerAddresses(groupID uint64, nodes []*bulkmoverpb.NodeAddress) []clusterpb.PeerAddress {
 	return (&clusterpb.GroupAddress{Id: groupID, Nodes: nodes}).ListAddresses()
 }
 
-func listAddresses(nodes []*bulkmoverpb.NodeAddress) []string {
+// ListAddresses returns the host and port of each of nodes.
+func ListAddresses(nodes []*bulkmoverpb.NodeAddress) []string {
 	addresses := make([]string, len(nodes))
 	for index, node := range nodes {
 		addresses[index] = node.Address
@@ -89,7 +95,8 @@ func listAddresses(nodes []*bulkmoverpb.NodeAddress) []string {
 	return addresses
 }
 
-func formatNodes(nodes []*bulkmoverpb.NodeAddress) string {
+// FormatNodes returns nodes as text for a message.
+func FormatNodes(nodes []*bulkmoverpb.NodeAddress) string {
 	parts := make([]string, len(nodes))
 	for index, node := range nodes {
 		parts[index] = fmt.Sprintf("%d=%s", node.Id, node.Address)
@@ -97,14 +104,17 @@ func formatNodes(nodes []*bulkmoverpb.NodeAddress) string {
 	return strings.Join(parts, ",")
 }
 
-func containsNode(nodes []*bulkmoverpb.NodeAddress, id uint64) bool {
+// ContainsNode reports whether one of nodes has id.
+func ContainsNode(nodes []*bulkmoverpb.NodeAddress, id uint64) bool {
 	return slices.ContainsFunc(nodes, func(node *bulkmoverpb.NodeAddress) bool { return node.Id == id })
 }
 
-func isSameNode(a, b *bulkmoverpb.NodeAddress) bool {
+// IsSameNode reports whether a and b have the same ID and address.
+func IsSameNode(a, b *bulkmoverpb.NodeAddress) bool {
 	return a.Id == b.Id && a.Address == b.Address
 }
 
-func hasSameNodes(a, b []*bulkmoverpb.NodeAddress) bool {
-	return slices.EqualFunc(a, b, isSameNode)
+// HasSameNodes reports whether a and b have the same nodes in the same order.
+func HasSameNodes(a, b []*bulkmoverpb.NodeAddress) bool {
+	return slices.EqualFunc(a, b, IsSameNode)
 }
