@@ -88,6 +88,7 @@ func newBenchCommand() *cobra.Command {
 	var outputDirectory string
 	var totalRates benchmark.Rates
 	var downNodeIDs []uint
+	var variants []string
 	cmd := &cobra.Command{
 		Use:   "bench [flags] [-- NODE_FLAGS...]",
 		Short: "Measure moves under foreground traffic, and check every answer",
@@ -103,6 +104,8 @@ node. It ignores $` + endpointsVariable + `.`,
   bulkmover bench --size 500MB --other-size 100MB --baseline 5s --after 5s -- --cache-size 256MiB
   bulkmover bench --profile reference --groups 4 --moves 8 --size 1GB
   bulkmover bench --profile reference --shape graph --source-load 1.2
+  bulkmover bench --profile fast --dir /dev/shm --runs 3 --variant old=./bulkmover-old --variant new=
+  bulkmover bench --profile reference --stalls 2 --paired
   bulkmover bench --shape large --overwrite-rate 30MB/s
   bulkmover bench --profile reference --jump-factor 5
   bulkmover bench --profile reference --kill destination-follower
@@ -122,6 +125,14 @@ node. It ignores $` + endpointsVariable + `.`,
 		"the number of concurrent moves; they share groups only if there are too few")
 	flags.IntVar(&config.RunCount, "runs", 1,
 		"the number of runs, back and forth on the same data; 0 only loads, with --keep-data")
+	flags.StringArrayVar(&variants, "variant", nil,
+		"alternate between the variants `NAME=[BINARY] [NODE_FLAGS]`, for --runs runs each; repeat the flag")
+	flags.BoolVar(&config.IsPaired, "paired", false,
+		"repeat each run with the moves paused for 3 s of every 12 s; on a noisy machine that ratio decides")
+	flags.IntVar(&config.StalledNodeCount, "stalls", 0,
+		"stop `N` data nodes at random for milliseconds, as a shared host does")
+	flags.Float64Var(&config.MaxStallShare, "max-stall", 0.7,
+		"the highest `SHARE` of its time that such a node loses; the lowest is 0.03")
 	flags.Var(newSizeValue(&config.MaxRate), "max-rate", "limit each move to `RATE`; 0 is no limit")
 	flags.DurationVar(&config.MoveTimeout, "move-timeout", 30*time.Minute,
 		"fail if a run's moves take longer; 0 is no limit")
@@ -184,6 +195,7 @@ node. It ignores $` + endpointsVariable + `.`,
 		if config.Profile == benchmark.ProfileCold && !flags.Changed("hot-reads") {
 			config.HotReads = 10_000
 		}
+		config.Variants = mapSlice(variants, benchmark.ParseVariant)
 		config.DownNodeIDs = mapSlice(downNodeIDs, func(id uint) uint64 { return uint64(id) })
 		return runMoveBenchmark(cmd, config, outputDirectory, cluster.json)
 	}

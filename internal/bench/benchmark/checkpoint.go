@@ -7,6 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
 func (e *environment) getCheckpointPath(p partition) string {
@@ -47,4 +51,31 @@ func (e *environment) reuseData(ctx context.Context, p partition) (bool, error) 
 		return false, err
 	}
 	return p.Resume(ctx, e.client)
+}
+
+// checkKeptPartitions refuses a cluster that holds other partitions of this seed than b defines. A partition's data
+// depends on its position among them, so b would load a second data set beside the first.
+func (b *benchmark) checkKeptPartitions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	list, err := b.client.Admin().ListPartitions(ctx,
+		&bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true, StartName: b.getNamePrefix()})
+	if err != nil {
+		return fmt.Errorf("list the partitions: %w", err)
+	}
+	var keptNames, expectedNames []string
+	for _, p := range list.Partitions {
+		if strings.HasPrefix(p.Name, b.getNamePrefix()) {
+			keptNames = append(keptNames, p.Name)
+		}
+	}
+	for _, p := range b.listPartitions() {
+		expectedNames = append(expectedNames, p.Partition)
+	}
+	if slices.Sort(expectedNames); len(keptNames) > 0 && !slices.Equal(keptNames, expectedNames) {
+		return fmt.Errorf("the kept data of seed %d has the partitions %q, but this benchmark needs %q; "+
+			"repeat the --moves, --groups and --other-size that loaded it, or use another --seed",
+			b.Seed, keptNames, expectedNames)
+	}
+	return nil
 }

@@ -170,6 +170,53 @@ func TestLocalBenchMovesBackAndForthAndRestartsAFollower(t *testing.T) {
 	}
 }
 
+func TestBenchAlternatesBinariesUnderStalls(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\necho \"$*\" >> %s/calls\nexec %s \"$@\"\n", directory, getBinary(t))
+	if err := os.WriteFile(filepath.Join(directory, "other"), []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	command := newCommand(t, directory, tinyBenchArguments+" --quick --json --stalls 1 --max-stall 0.2 --variant own=")
+	command.Args = append(command.Args, "--variant", "other=./other --chunk-size 1MiB")
+	var stderr strings.Builder
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, &stderr)
+	}
+	runs := decodeReport[Report](t, string(output)).Runs
+	for index, name := range []string{"own", "other"} {
+		expectCheckedMove(t, runs[index], 1, 2)
+		if stalls := runs[index].Stalls; runs[index].Variant != name || len(stalls[0].SecondsByUnixSecond) == 0 {
+			t.Errorf("run %d has variant %q and stalls %+v; expected %q and some", index, runs[index].Variant, stalls, name)
+		}
+	}
+	if calls, err := os.ReadFile(filepath.Join(directory, "calls")); strings.Count(string(calls), "--chunk-size") != 9 {
+		t.Errorf("the other binary had the calls %q (error %v); expected nine with its flag", calls, err)
+	}
+	expectEntries(t, directory, "calls", "other")
+}
+
+func TestPairedRunSuspendsAMoveOfAnExistingCluster(t *testing.T) {
+	t.Parallel()
+	endpoints, _ := startCluster(t, "--chunk-size", "1MiB")
+	stdout, _ := executeCommand(t, t.TempDir(), tinyBenchArguments+" --quick --json --paired --max-rate 700kB/s"+endpoints)
+	runs := decodeReport[Report](t, stdout).Runs
+	if len(runs) != 1 || len(runs[0].Phases) > 0 {
+		t.Fatalf("the report has the runs %+v; expected one, without suspensions", runs)
+	}
+	expectCheckedMove(t, runs[0].PairedRun, 2, 1)
+	if !slices.ContainsFunc(runs[0].PairedRun.Moves[0].Samples, func(s MoveSample) bool { return s.State == "paused" }) {
+		t.Errorf("the move was never paused: %+v", runs[0].PairedRun.Moves[0].Samples)
+	}
+	for _, latency := range runs[0].Latencies {
+		if !(latency.Paired.Ratio > 0) {
+			t.Errorf("%s %ss have the paired result %+v; expected a ratio", latency.Role, latency.Operation, latency.Paired)
+		}
+	}
+}
+
 func TestBenchFailsAfterTheMoveTimeout(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -182,9 +229,9 @@ func TestBenchFailsAfterTheMoveTimeout(t *testing.T) {
 }
 
 // startCluster returns the --endpoints flag of a new cluster of two data groups, and a client of it.
-func startCluster(t *testing.T) (string, *client.Client) {
+func startCluster(t *testing.T, nodeArguments ...string) (string, *client.Client) {
 	cluster, err := localcluster.Start(t.Context(),
-		localcluster.Config{Binary: getBinary(t), Directory: t.TempDir(), GroupCount: 2})
+		localcluster.Config{Binary: getBinary(t), Directory: t.TempDir(), GroupCount: 2, NodeArguments: nodeArguments})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -207,6 +254,11 @@ func TestBenchReusesKeptDataAndReportsAForeignKey(t *testing.T) {
 	expectCheckedMove(t, decodeReport[Report](t, stdout).Runs[0], 2, 1)
 	if !strings.Contains(stderr, "Reusing the data of 5 partitions") {
 		t.Errorf("the second benchmark did not reuse the data:\n%s", stderr)
+	}
+
+	if output, err := newCommand(t, directory, arguments+" --moves 2").CombinedOutput(); err == nil ||
+		!strings.Contains(string(output), "repeat the --moves") {
+		t.Errorf("another move count ended with %v; expected a refusal:\n%s", err, output)
 	}
 
 	if err := store.Put(t.Context(), "bench-1-moving-1", []byte("foreign"), nil); err != nil {

@@ -51,6 +51,8 @@ type ClusterConfig struct {
 	OnStep func(line string) `json:"-"`
 
 	needsFaultFiles bool
+	// directorySuffix separates the kept data of a variant with its own binary.
+	directorySuffix string
 }
 
 // Rates are requests per second.
@@ -73,6 +75,13 @@ type Config struct {
 	MaxRate   uint64 `json:"max_rate"`
 	// MoveTimeout, unless it is 0, fails a run whose moves take longer.
 	MoveTimeout time.Duration `json:"move_timeout_ns"`
+	// Variants, if set, take turns, for RunCount runs each.
+	Variants []Variant `json:"variants,omitempty"`
+	// IsPaired repeats each run with suspensions of the moves, for the paired ratio.
+	IsPaired bool `json:"paired"`
+	// StalledNodeCount data nodes each lose a drifting share of their time, from MinStallShare to MaxStallShare.
+	StalledNodeCount int     `json:"stalled_node_count"`
+	MaxStallShare    float64 `json:"max_stall_share"`
 
 	// A run is Warmup, two periods of Baseline, the moves and After. All are whole seconds.
 	Warmup   time.Duration `json:"warmup_ns"`
@@ -197,7 +206,7 @@ func (c *Config) Validate() error {
 	errs := []error{
 		c.validate(2), c.Shape.Validate(), c.OtherRates.validate(), c.MovingRates.validate(),
 		validateSeconds("warm-up", c.Warmup, 0), validateSeconds("baseline", c.Baseline, time.Second),
-		validateSeconds("after", c.After, 0), validateSkew(c.Skew),
+		validateSeconds("after", c.After, 0), validateSkew(c.Skew), c.validateVariants(), c.validateStalls(),
 	}
 	if c.Size == 0 || c.MoveCount < 1 {
 		errs = append(errs, fmt.Errorf("size %d and move count %d must be positive", c.Size, c.MoveCount))

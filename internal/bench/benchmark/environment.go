@@ -57,7 +57,8 @@ func openEnvironment(ctx context.Context, config ClusterConfig, initialProfile s
 
 // getKeptDirectory returns where KeepData leaves the models and a local cluster.
 func (c *ClusterConfig) getKeptDirectory() string {
-	return filepath.Join(cmp.Or(c.ParentDirectory, os.TempDir()), fmt.Sprintf("bulkmover-bench-%d", c.Seed))
+	return filepath.Join(cmp.Or(c.ParentDirectory, os.TempDir()),
+		fmt.Sprintf("bulkmover-bench-%d%s", c.Seed, c.directorySuffix))
 }
 
 func (e *environment) printf(format string, arguments ...any) {
@@ -102,14 +103,8 @@ func (e *environment) disconnect() (err error) {
 	return err
 }
 
-// applyProfile restarts a local cluster under its configured profile, which also empties its caches.
+// applyProfile starts a local cluster again under its configured profile, which also empties its caches.
 func (e *environment) applyProfile(ctx context.Context) error {
-	if e.local == nil {
-		return nil
-	}
-	if err := e.waitUntilSettled(ctx); err != nil {
-		return err
-	}
 	e.printf("Restarting the nodes with profile %s", e.config.Profile)
 	if err := e.disconnect(); err != nil {
 		return err

@@ -32,6 +32,8 @@ type generator struct {
 	previousCoreCount int
 	// movingSuccessCount counts the successful requests of Config.MovingRates as they end.
 	movingSuccessCount atomic.Int64
+	// getPhase, if set, is the Stream.GetPhase of every stream.
+	getPhase func(time.Time) string
 
 	mutex   sync.Mutex
 	results map[string]*workload.StreamResult // streams with one name are merged
@@ -79,7 +81,7 @@ func (g *generator) addStream(name string, stream workload.Stream) {
 	if stream.Rate == 0 {
 		return
 	}
-	stream.Seed = g.drawSeed()
+	stream.Seed, stream.GetPhase = g.drawSeed(), g.getPhase
 	g.group.Go(func() error {
 		result, err := stream.Run(g.ctx)
 		if err != nil {

@@ -3,6 +3,8 @@ package benchmark
 import (
 	"context"
 	"maps"
+	"math"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -69,6 +71,8 @@ type snapshot struct {
 	nodes map[uint64]nodeSample
 	// machineCPU is zero unless the cluster is local.
 	machineCPU procfs.CPUStat
+	// generatorCPUSeconds is that of this process, or NaN.
+	generatorCPUSeconds float64
 }
 
 // monitor samples the data nodes: their status, and for a local cluster their processes.
@@ -169,7 +173,10 @@ func (m *monitor) takeSnapshot() snapshot {
 	m.sampleProcesses()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	taken := snapshot{time: time.Now(), nodes: maps.Clone(m.nodes)}
+	taken := snapshot{time: time.Now(), nodes: maps.Clone(m.nodes), generatorCPUSeconds: math.NaN()}
+	if usage, err := readProcessUsage(os.Getpid()); err == nil {
+		taken.generatorCPUSeconds = usage.cpuSeconds
+	}
 	if proc, err := procfs.NewDefaultFS(); err == nil && m.environment.local != nil {
 		stat, _ := proc.Stat() // After an error the steal time is unknown.
 		taken.machineCPU = stat.CPUTotal
@@ -183,16 +190,26 @@ func (m *monitor) takeSnapshot() snapshot {
 
 // computeStealPercent returns the share of the machine's CPU time that its hypervisor withheld, or NaN if unknown.
 func computeStealPercent(start, end snapshot) Number {
+	return computeCPUPercent(start, end, func(c procfs.CPUStat) float64 { return c.Steal })
+}
+
+func computeBusyPercent(start, end snapshot) Number {
+	return 100 - computeCPUPercent(start, end, func(c procfs.CPUStat) float64 { return c.Idle + c.Iowait })
+}
+
+func computeCPUPercent(start, end snapshot, getSeconds func(procfs.CPUStat) float64) Number {
 	sumSeconds := func(c procfs.CPUStat) float64 {
 		return c.User + c.Nice + c.System + c.Idle + c.Iowait + c.IRQ + c.SoftIRQ + c.Steal
 	}
-	stolenSeconds := end.machineCPU.Steal - start.machineCPU.Steal
-	return Number(100 * stolenSeconds / (sumSeconds(end.machineCPU) - sumSeconds(start.machineCPU)))
+	seconds := getSeconds(end.machineCPU) - getSeconds(start.machineCPU)
+	return Number(100 * seconds / (sumSeconds(end.machineCPU) - sumSeconds(start.machineCPU)))
 }
 
 // usagePeriods holds the snapshots around the second baseline, the moves and the period after.
 type usagePeriods struct {
 	beforeBaseline, beforeMove, afterMove, atEnd snapshot
+	// isInMemory is set if the files are on tmpfs, whose writes the kernel does not count.
+	isInMemory bool
 }
 
 // measureGrowth returns a counter's growth from the start of the moves until end, and how much of that
@@ -251,6 +268,9 @@ func (u *usagePeriods) summarizeProcess(id uint64, storedBytes, logicalBytes flo
 	read, _ := u.measureGrowth(id, u.afterMove, func(s nodeSample) counter { return s.readBytes })
 	cpu, addedCPU := u.measureGrowth(id, u.afterMove, func(s nodeSample) counter { return s.cpuSeconds })
 	peak := max(u.afterMove.nodes[id].peakResidentBytes, u.atEnd.nodes[id].peakResidentBytes)
+	if u.isInMemory {
+		storedBytes = math.NaN()
+	}
 	return &ProcessResult{
 		DiskReadBytes: uint64(read), DiskWrittenBytes: uint64(written),
 		WrittenPerStoredByte:      Number(written / storedBytes),

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,10 +29,23 @@ func (r *run) performMoves(ctx context.Context, onKillFraction func()) error {
 		defer cancel()
 	}
 	group, groupContext := errgroup.WithContext(ctx)
+	// The phases last while all moves run: from the last start to the first acknowledgement, which changes the traffic.
+	phaseContext, endPhases := context.WithCancel(groupContext)
+	defer endPhases()
+	var unstartedCount atomic.Int64
+	unstartedCount.Store(int64(len(r.result.Moves)))
 	for moveIndex := range r.result.Moves {
+		noteStart := sync.OnceFunc(func() {
+			if unstartedCount.Add(-1) == 0 && r.hasSuspensions {
+				group.Go(func() error { return r.alternatePhases(phaseContext) })
+			}
+		})
 		isKillPending := moveIndex == 0 && r.Kill != ""
 		group.Go(func() error {
 			return r.performMove(groupContext, moveIndex, func(progress *bulkmoverpb.MoveProgress) {
+				if noteStart(); progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED {
+					endPhases()
+				}
 				hasReached := progress.GetTotalBytes() > 0 &&
 					float64(progress.CopiedBytes) >= r.KillFraction*float64(progress.TotalBytes)
 				if isKillPending && (hasReached || progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED) {

@@ -43,18 +43,22 @@ func (n *Number) UnmarshalJSON(data []byte) error {
 
 // Report is the result of a move benchmark. Rates are logical MB/s, where MB is 10^6 bytes.
 type Report struct {
-	Version     int          `json:"version"`
-	MedianScore float64      `json:"median_score"`
-	MedianRate  float64      `json:"median_mb_per_second"`
-	Config      Config       `json:"config"`
-	Machine     *Machine     `json:"machine"`
-	Roofline    *Roofline    `json:"roofline"`
+	Version int `json:"version"`
+	// The medians are those of the variant of the last run.
+	MedianScore float64   `json:"median_score"`
+	MedianRate  float64   `json:"median_mb_per_second"`
+	Config      Config    `json:"config"`
+	Machine     *Machine  `json:"machine"`
+	Roofline    *Roofline `json:"roofline"`
+	// LoadSeconds is the time before the first run.
+	LoadSeconds float64      `json:"load_seconds"`
 	Runs        []*RunResult `json:"runs"`
 }
 
 // RunResult is the result of one run.
 type RunResult struct {
-	Number int `json:"number"`
+	Number  int    `json:"number"`
+	Variant string `json:"variant,omitempty"`
 	// Rate is that of the slowest move. Score equals it, or is 0 if there are ZeroScoreReasons.
 	Rate             float64  `json:"mb_per_second"`
 	Score            float64  `json:"score"`
@@ -72,8 +76,19 @@ type RunResult struct {
 	// It is infinite after Config.CleanupTimeout, and has no value if that is 0.
 	CleanupSeconds Number `json:"cleanup_seconds"`
 	// The machine's steal time during the second baseline and the moves. It has a value for a local cluster.
-	BaselineStealPercent Number `json:"baseline_steal_percent"`
-	MoveStealPercent     Number `json:"move_steal_percent"`
+	BaselineStealPercent Number        `json:"baseline_steal_percent"`
+	MoveStealPercent     Number        `json:"move_steal_percent"`
+	Stalls               []*NodeStalls `json:"stalls,omitempty"`
+	// During the moves: the cores that the generator used, and the use of a local cluster's machine by all processes.
+	GeneratorCores     Number `json:"generator_cores"`
+	MachineBusyPercent Number `json:"machine_busy_percent"`
+	// TotalSeconds consists of PreparationSeconds, the traffic and CheckSeconds.
+	TotalSeconds       float64 `json:"total_seconds"`
+	PreparationSeconds float64 `json:"preparation_seconds"`
+	CheckSeconds       float64 `json:"check_seconds"`
+	// PairedRun is the repetition of this run with suspensions, and the only kind of run that has Phases.
+	PairedRun *RunResult `json:"paired_run,omitempty"`
+	Phases    []Phase    `json:"phases,omitempty"`
 
 	Latencies       []LatencyResult         `json:"latencies"`
 	Kill            *KillResult             `json:"kill,omitempty"`
@@ -172,6 +187,9 @@ type LatencyResult struct {
 	WorstMinuteRatio Number `json:"worst_minute_ratio"`
 
 	Goodput GoodputResult `json:"goodput"`
+	// Paired is set with Config.IsPaired. Its ratio replaces MoveRatio in the score if IsDecidedByPairedRatio.
+	Paired                 *PairedResult `json:"paired,omitempty"`
+	IsDecidedByPairedRatio bool          `json:"decided_by_paired_ratio"`
 
 	MoveRequestCount uint64 `json:"move_request_count"`
 	MoveFailureCount uint64 `json:"move_failure_count"`

@@ -43,9 +43,6 @@ func (b *benchmark) measureRoofline(ctx context.Context) (*Roofline, error) {
 	if b.local == nil {
 		return nil, nil
 	}
-	if err := b.waitUntilSettled(ctx); err != nil {
-		return nil, err
-	}
 	blockCount := int64(min(b.Size, maxCopyFileBytes)/copyBlockBytes + 1)
 	duration, err := measureFileCopy(ctx, b.directory, blockCount)
 	if err != nil {

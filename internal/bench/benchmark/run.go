@@ -18,12 +18,15 @@ import (
 // run is one measurement: warm-up, two baselines, the moves and the period after, under one traffic.
 type run struct {
 	*benchmark
+	runPlan
 	index  int
 	result *RunResult
 	// moveStart is a whole Unix second, and is fixed before the traffic starts. It is zero in selectMovingFactor.
 	moveStart time.Time
 	// killedNodeID is 0 until this run applies its fault.
 	killedNodeID atomic.Uint64
+	// phases is empty unless hasSuspensions.
+	phases phaseLog
 }
 
 func formatGroupStream(group uint64) string { return fmt.Sprintf("group-%d", group) }
@@ -31,38 +34,32 @@ func formatMovingStream(moveIndex int) string {
 	return fmt.Sprintf("moving-%d", moveIndex+1)
 }
 
-// prepareRun gives every run the same start: no background work, and empty caches in a local cluster.
-func (b *benchmark) prepareRun(ctx context.Context) error {
-	if b.local == nil {
-		return b.waitUntilSettled(ctx)
+// prepareCluster gives every run the same start: no background work and, in a local cluster, empty caches.
+func (r *run) prepareCluster(ctx context.Context) error {
+	if r.isLocal() && (!r.SkipPreparation || len(r.Variants) > 0) {
+		r.config.NodeArguments = slices.Concat(r.NodeArguments, r.variant.NodeArguments)
+		if err := r.applyProfile(ctx); err != nil {
+			return err
+		}
 	}
-	if err := b.applyProfile(ctx); err != nil {
+	if r.SkipPreparation {
+		return nil
+	}
+	if err := r.waitUntilSettled(ctx); err != nil || r.local == nil {
 		return err
 	}
-	if err := b.waitUntilSettled(ctx); err != nil {
-		return err
-	}
-	return EvictDirectory(b.directory)
+	return EvictDirectory(r.directory)
 }
 
-// performRun returns a result if the measurement finished, even if a later check failed.
-func (b *benchmark) performRun(ctx context.Context, index int, roofline *Roofline) (*RunResult, error) {
-	if b.RunCount > 1 {
-		b.printf("Run %d of %d", index+1, b.RunCount)
-	}
-	if !b.SkipPreparation {
-		if err := b.prepareRun(ctx); err != nil {
-			return nil, err
-		}
-	}
-	r := &run{benchmark: b, index: index, result: &RunResult{Number: index + 1}}
-	for moveIndex, p := range b.moving {
-		reported, err := b.getPartition(ctx, p.Partition)
+// planMoves adds a move of each moving partition to the group that does not own it.
+func (r *run) planMoves(ctx context.Context) error {
+	for moveIndex, p := range r.moving {
+		reported, err := r.getPartition(ctx, p.Partition)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		source := reported.Group
-		first, destination := b.getMoveGroups(moveIndex)
+		first, destination := r.getMoveGroups(moveIndex)
 		if source == destination {
 			destination = first
 		}
@@ -71,23 +68,40 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 			SourceStoredBytes: reported.StoredBytes,
 		})
 	}
+	return nil
+}
+
+// performRun reports whether r.result is complete, which it is even if a check after the measurement failed.
+func (r *run) performRun(ctx context.Context, roofline *Roofline) (isMeasured bool, _ error) {
+	start := time.Now()
+	if err := r.prepareCluster(ctx); err != nil {
+		return false, err
+	}
+	if err := r.planMoves(ctx); err != nil {
+		return false, err
+	}
 	movingFactor, err := r.selectMovingFactor(ctx)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	r.result.MovingRates = b.MovingRates.scale(movingFactor)
-	ballastBytes := minBallastBytes * min(len(b.GroupIDs)-1, maxBallastFactor)
-	traffic := newGenerator(ctx, b.environment, workload.DeriveSeed(^b.Seed, uint64(index)), ballastBytes)
-	r.moveStart = getNextSecond().Add(b.Warmup + 2*b.Baseline)
+	r.result.MovingRates = r.MovingRates.scale(movingFactor)
+	ballastBytes := minBallastBytes * min(len(r.GroupIDs)-1, maxBallastFactor)
+	traffic := newGenerator(ctx, r.environment, workload.DeriveSeed(^r.Seed, uint64(r.index)), ballastBytes)
+	if r.hasSuspensions {
+		traffic.getPhase = r.phases.getPhase
+	}
+	r.result.PreparationSeconds = time.Since(start).Seconds()
+	r.moveStart = getNextSecond().Add(r.Warmup + 2*r.Baseline)
+	stopStalls := r.startStalls(ctx)
 	err = r.startTraffic(traffic, r.result.MovingRates, r.Warmup)
 	if err == nil {
 		err = r.measurePeriods(ctx)
 	}
 	trafficEnd := time.Now()
-	if err = errors.Join(err, traffic.stop()); err != nil {
-		return nil, errors.Join(err, takeViolations(slices.Concat(b.moving, b.others)))
+	if err = errors.Join(err, stopStalls(), traffic.stop()); err != nil {
+		return false, errors.Join(err, takeViolations(r.listPartitions()))
 	}
-	r.result.Streams = traffic.results
+	r.result.Streams, r.result.Phases = traffic.results, r.phases.phases
 	for moveIndex, move := range r.result.Moves {
 		if probe := traffic.results[formatMovingStream(moveIndex)+"/probe"]; probe != nil {
 			move.WriteGapMs = 1000 * probe.GetLongestGap(r.moveStart, trafficEnd).Seconds()
@@ -96,8 +110,9 @@ func (b *benchmark) performRun(ctx context.Context, index int, roofline *Rooflin
 	if err = r.checkAnswers(ctx, traffic); err != nil {
 		r.result.CheckFailure = err.Error()
 	}
-	r.result.computeScore(&b.Config, roofline)
-	return r.result, err
+	r.result.CheckSeconds, r.result.TotalSeconds = time.Since(trafficEnd).Seconds(), time.Since(start).Seconds()
+	r.result.computeScore(&r.Config, roofline)
+	return true, err
 }
 
 func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Duration) error {
@@ -170,7 +185,7 @@ func (r *run) measurePeriods(ctx context.Context) error {
 	if err := sleepUntil(ctx, r.moveStart.Add(-r.Baseline)); err != nil {
 		return err
 	}
-	var usage usagePeriods
+	usage := usagePeriods{isInMemory: isInMemory(r.directory)}
 	usage.beforeBaseline = monitor.takeSnapshot()
 	activity := startActivityTracker(ctx, r.environment)
 	defer activity.stop()
@@ -215,6 +230,9 @@ func (r *run) measurePeriods(ctx context.Context) error {
 	r.result.Nodes = usage.summarizeNodes(r.result)
 	r.result.BaselineStealPercent = computeStealPercent(usage.beforeBaseline, usage.beforeMove)
 	r.result.MoveStealPercent = computeStealPercent(usage.beforeMove, usage.afterMove)
+	r.result.GeneratorCores = Number((usage.afterMove.generatorCPUSeconds - usage.beforeMove.generatorCPUSeconds) /
+		usage.afterMove.time.Sub(usage.beforeMove.time).Seconds())
+	r.result.MachineBusyPercent = computeBusyPercent(usage.beforeMove, usage.afterMove)
 	r.result.CleanupSeconds = <-cleanup
 	r.result.EndSecond = time.Now().Unix()
 	return context.Cause(ctx)
@@ -237,8 +255,8 @@ func (r *run) checkAnswers(ctx context.Context, traffic *generator) error {
 		}
 	}
 	scanned := r.moving
-	if r.index == r.RunCount-1 {
-		scanned = slices.Concat(r.moving, r.others)
+	if r.isLastOnData {
+		scanned = r.listPartitions()
 	}
 	return errors.Join(append(errs, r.verifyPartitions(ctx, scanned, true), takeViolations(r.others),
 		replicas.Wait())...)

@@ -22,13 +22,25 @@ const (
 	roleDestination = "destination"
 )
 
+// addRun adds a run or, if it has phases, the repetition of the last one.
 func (r *Report) addRun(result *RunResult) {
-	r.Runs = append(r.Runs, result)
+	if len(result.Phases) > 0 {
+		r.Runs[len(r.Runs)-1].addPairedRun(&r.Config, result)
+	} else {
+		r.Runs = append(r.Runs, result)
+	}
+	r.MedianScore, r.MedianRate = r.computeMedians(result.Variant)
+}
+
+// computeMedians requires a run of variant.
+func (r *Report) computeMedians(variant string) (score, rate float64) {
 	var scores, rates []float64
 	for _, run := range r.Runs {
-		scores, rates = append(scores, run.Score), append(rates, run.Rate)
+		if run.Variant == variant {
+			scores, rates = append(scores, run.Score), append(rates, run.Rate)
+		}
 	}
-	r.MedianScore, r.MedianRate = computeMedian(scores), computeMedian(rates)
+	return computeMedian(scores), computeMedian(rates)
 }
 
 func computeMedian(values []float64) float64 {
@@ -55,16 +67,14 @@ func (r *RunResult) computeScore(config *Config, roofline *Roofline) {
 	r.computeCutoverLatencies()
 	r.computeFaultFigures()
 	r.SendDelayP99Ms = computeSendDelayP99(r.Streams)
-	r.Rate, r.ZeroScoreReasons = math.Inf(1), []string{}
-	if r.CheckFailure != "" {
-		r.ZeroScoreReasons = append(r.ZeroScoreReasons, "a check failed")
+	for _, stalls := range r.Stalls {
+		stalls.BaselinePercent = stalls.computePercent(r.MoveStartSecond-int64(config.Baseline/time.Second),
+			r.MoveStartSecond)
+		stalls.MovePercent = stalls.computePercent(r.MoveStartSecond, r.MoveEndSecond)
 	}
+	r.Rate = math.Inf(1)
 	for _, move := range r.Moves {
 		r.Rate = min(r.Rate, move.Rate)
-		if move.WriteGapMs > maxWriteGapMs {
-			r.ZeroScoreReasons = append(r.ZeroScoreReasons,
-				fmt.Sprintf("the write gap of move %d is %.0f ms", move.ID, move.WriteGapMs))
-		}
 		if roofline != nil && move.StoredBytes > 0 {
 			_, incoming := r.listMovesOfGroup(move.DestinationGroup)
 			sharingCount := len(incoming)
@@ -75,7 +85,25 @@ func (r *RunResult) computeScore(config *Config, roofline *Roofline) {
 				float64(sharingCount)
 		}
 	}
-	for _, latency := range r.Latencies {
+	r.applyScoreRules(config)
+}
+
+// applyScoreRules sets Score and ZeroScoreReasons.
+func (r *RunResult) applyScoreRules(config *Config) {
+	r.Score, r.ZeroScoreReasons = 0, []string{}
+	if r.CheckFailure != "" || r.PairedRun != nil && r.PairedRun.CheckFailure != "" {
+		r.ZeroScoreReasons = append(r.ZeroScoreReasons, "a check failed")
+	}
+	for _, move := range r.Moves {
+		if move.WriteGapMs > maxWriteGapMs {
+			r.ZeroScoreReasons = append(r.ZeroScoreReasons,
+				fmt.Sprintf("the write gap of move %d is %.0f ms", move.ID, move.WriteGapMs))
+		}
+	}
+	for index := range r.Latencies {
+		latency := &r.Latencies[index]
+		latency.IsDecidedByPairedRatio = r.PairedRun != nil && latency.Paired != nil &&
+			!math.IsNaN(float64(latency.Paired.Ratio)) && r.isNoisy(latency)
 		if reason := latency.findZeroScoreReason(config); reason != "" {
 			r.ZeroScoreReasons = append(r.ZeroScoreReasons, reason)
 		}
@@ -100,9 +128,11 @@ func (l *LatencyResult) findZeroScoreReason(config *Config) string {
 		return fmt.Sprintf("the p99 ratio of successful %s is %.2f", name, l.Goodput.P99Ratio)
 	case isOverloaded:
 		return ""
-	case hasBaselineFailures || math.IsInf(float64(l.MoveP99Ms), 1):
+	case hasBaselineFailures && !l.IsDecidedByPairedRatio || math.IsInf(float64(l.MoveP99Ms), 1):
 		return "over 1% of " + name + " failed during the baseline or the move"
-	case l.MoveRatio > maxP99Ratio:
+	case l.IsDecidedByPairedRatio && l.Paired.Ratio > maxP99Ratio:
+		return fmt.Sprintf("the paired ratio of %s is %.2f", name, l.Paired.Ratio)
+	case !l.IsDecidedByPairedRatio && l.MoveRatio > maxP99Ratio:
 		return fmt.Sprintf("the p99 ratio of %s is %.2f", name, l.MoveRatio)
 	}
 	return ""
@@ -135,14 +165,20 @@ func (r *RunResult) computeLatencies(config *Config) {
 		}
 		for _, operation := range []string{operationRead, operationWrite} {
 			latency := LatencyResult{Group: group, Role: role, Operation: operation, timeline: workload.Timeline{}}
+			var active, suspended workload.Histogram
 			for _, name := range names {
 				if stream := r.Streams[name+"/"+operation]; stream != nil {
 					latency.timeline.Merge(stream.Latencies)
+					active.Merge(stream.Phases[phaseActive])
+					suspended.Merge(stream.Phases[phaseSuspended])
 				}
 			}
 			if len(latency.timeline) > 0 {
 				latency.computeRatios(config, r.MoveStartSecond, r.MoveEndSecond)
 				latency.RepairRatio = latency.computeP99(r.getRepairSeconds()) / latency.BaselineP99Ms
+				if len(r.Phases) > 0 {
+					latency.Paired = comparePhases(&active, &suspended)
+				}
 				latency.computeWorstWindows(r)
 				latency.computeGoodput(config, r)
 				r.Latencies = append(r.Latencies, latency)

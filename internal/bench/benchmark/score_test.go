@@ -248,6 +248,8 @@ func TestValidateNamesTheInvalidSetting(t *testing.T) {
 		"run count is 0":  func(c *Config) { c.RunCount = 0 },
 		"jump must end":   func(c *Config) { c.JumpFactor, c.JumpDuration = 3, time.Minute },
 		"local cluster":   func(c *Config) { c.Kill, c.Endpoints = KillSourceLeader, []string{"unused:1"} },
+		"variant name":    func(c *Config) { c.Variants = []Variant{ParseVariant("../up=")} },
+		"stall share":     func(c *Config) { c.StalledNodeCount, c.MaxStallShare = 1, 1 },
 		"kill fraction":   func(c *Config) { c.Kill, c.KillFraction = KillSourceLeader, 2 },
 	} {
 		config := newTestConfig()

@@ -57,16 +57,29 @@ func (r *Report) FormatText() string {
 	if r.Roofline != nil {
 		b.addLine("roofline: %.0f stored MB/s (%s)", r.Roofline.StoredRate, r.Roofline.Method)
 	}
-	var scores []string
+	for _, variant := range r.Config.Variants {
+		if variant.Binary != "" {
+			b.addLine("variant %s ran %q on its own data, under that binary's emulation of the profile",
+				variant.Name, variant.Binary)
+		}
+	}
+	b.addLine("loading took %.0f s", r.LoadSeconds)
 	for _, run := range r.Runs {
-		scores = append(scores, fmt.Sprintf("%.1f", run.Score))
-		b.addLine("\nrun %d: %.1f MB/s, score %.1f", run.Number, run.Rate, run.Score)
+		b.addLine("\n%s: %.1f MB/s, score %.1f", run.formatName(), run.Rate, run.Score)
 		for _, reason := range run.ZeroScoreReasons {
 			b.addLine("score is 0 because %s", reason)
 		}
 		b.addLine("the moves ran in Unix seconds %v", Interval{run.MoveStartSecond, run.MoveEndSecond})
 		b.addLine("clean-up took %v s; steal time was %v%% in the baseline and %v%% in the moves",
 			run.CleanupSeconds, run.BaselineStealPercent, run.MoveStealPercent)
+		for _, stalls := range run.Stalls {
+			b.addLine("node %d was stalled for %v%% of the baseline and %v%% of the moves",
+				stalls.NodeID, stalls.BaselinePercent, stalls.MovePercent)
+		}
+		b.addLine("the run took %.0f s: %.0f s of preparation, %d s of moves and %.0f s of checks; the rest is traffic",
+			run.TotalSeconds, run.PreparationSeconds, run.MoveEndSecond-run.MoveStartSecond, run.CheckSeconds)
+		b.addLine("in the moves the generator used %v cores, and the machine was %v%% busy",
+			run.GeneratorCores, run.MachineBusyPercent)
 		if r.Config.SourceLoad > 0 {
 			b.addLine("the moving partitions of a source got %.0f requests/s, %v times what it can serve",
 				run.MovingRates.Reads+run.MovingRates.Writes, r.Config.SourceLoad)
@@ -77,12 +90,12 @@ func (r *Report) FormatText() string {
 		}
 		b.addMoves(run)
 		b.addLatencies(run)
+		b.addPairedRatios(run)
 		b.addWindows(run)
 		b.addGoodput(run, r.Config.SourceLoad)
 		b.addNodes(run)
 	}
-	b.addLine("\nmedian rate %.1f MB/s; scores of the runs: %s", r.MedianRate, strings.Join(scores, ", "))
-	b.addLine("score %.1f MB/s", r.MedianScore)
+	b.addSummaries(r)
 	return b.finish()
 }
 

@@ -122,7 +122,10 @@ func RunTraffic(ctx context.Context, config TrafficConfig) (report *TrafficRepor
 	if err := e.loadPartitions(ctx, partitions); err != nil {
 		return nil, err
 	}
-	if config.Profile != profileNative {
+	if config.Profile != profileNative && config.isLocal() {
+		if err := e.waitUntilSettled(ctx); err != nil {
+			return nil, err
+		}
 		if err := e.applyProfile(ctx); err != nil {
 			return nil, err
 		}

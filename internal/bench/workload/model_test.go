@@ -26,6 +26,16 @@ func expectViolation(t *testing.T, violations error, expectedText string) {
 	}
 }
 
+func TestResumeRefusesALargerDataset(t *testing.T) {
+	loaded, store := loadModel(t, ShapeBlobs, 1e6)
+	smaller, err := NewDataset(loaded.Partition, ShapeBlobs, loaded.seed, 5e5)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = NewModel(smaller).Resume(t.Context(), store)
+	expectViolation(t, err, "another shape or size")
+}
+
 // keyScript drives the model of one key.
 type keyScript struct {
 	*Model

@@ -53,6 +53,9 @@ type Stream struct {
 	MaxInFlight int
 	// SuccessCount, if set, is incremented when a request succeeds.
 	SuccessCount *atomic.Int64
+	// GetPhase, if set, is called when a request ends. It returns the key of StreamResult.Phases for the scheduled
+	// time, or "" for none.
+	GetPhase func(scheduled time.Time) string
 }
 
 // NewProbe returns the stream that measures the write gap of model's partition.
@@ -66,6 +69,8 @@ func NewProbe(store Store, model *Model, seed uint64) Stream {
 // StreamResult holds the measurements of one stream.
 type StreamResult struct {
 	Latencies Timeline `json:"latencies"`
+	// Phases has the latencies again, by the result of Stream.GetPhase.
+	Phases map[string]*Histogram `json:"phases,omitempty"`
 	// SendDelays is the generator's share of the latencies: from the scheduled to the actual send.
 	SendDelays Histogram `json:"send_delays"`
 	FirstError string    `json:"first_error,omitempty"`
@@ -90,12 +95,25 @@ func (r *StreamResult) recordProbeSuccess(now time.Time) {
 	r.successTimes = append(r.successTimes, now)
 }
 
+func (r *StreamResult) getOrCreatePhase(phase string) *Histogram {
+	if r.Phases == nil {
+		r.Phases = map[string]*Histogram{}
+	}
+	if r.Phases[phase] == nil {
+		r.Phases[phase] = &Histogram{}
+	}
+	return r.Phases[phase]
+}
+
 // Merge adds the latencies and send delays of other.
 func (r *StreamResult) Merge(other *StreamResult) {
 	if r.Latencies == nil {
 		r.Latencies = Timeline{}
 	}
 	r.Latencies.Merge(other.Latencies)
+	for phase, latencies := range other.Phases {
+		r.getOrCreatePhase(phase).Merge(latencies)
+	}
 	r.SendDelays.Merge(&other.SendDelays)
 	if r.FirstError == "" {
 		r.FirstError = other.FirstError
@@ -231,15 +249,25 @@ func (r *streamRun) recordResult(scheduled time.Time, sendDelay time.Duration, e
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.result.SendDelays.Record(sendDelay)
-	histogram := r.result.Latencies.getOrCreate(scheduled.Unix())
+	record := func(histogram *Histogram) {
+		if err != nil {
+			histogram.FailureCount++
+		} else {
+			histogram.Record(latency)
+		}
+	}
+	record(r.result.Latencies.getOrCreate(scheduled.Unix()))
+	if r.GetPhase != nil {
+		if phase := r.GetPhase(scheduled); phase != "" {
+			record(r.result.getOrCreatePhase(phase))
+		}
+	}
 	if err != nil {
-		histogram.FailureCount++
 		if r.result.FirstError == "" {
 			r.result.FirstError = err.Error()
 		}
 		return
 	}
-	histogram.Record(latency)
 	if r.SuccessCount != nil {
 		r.SuccessCount.Add(1)
 	}

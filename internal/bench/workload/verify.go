@@ -59,6 +59,17 @@ func (m *Model) Resume(ctx context.Context, store Store) (bool, error) {
 	if err != nil || len(page.Records) == 0 {
 		return false, err
 	}
+	bound := m.appendKey(nil, m.KeyCount)
+	page, err = scanPage(ctx, store, &bulkmoverpb.ScanRequest{
+		Partition: m.Partition, StartKey: bound, EndKey: append(bytes.Clone(bound[:namespaceBytes]), 0xff), Limit: 1,
+	})
+	if err != nil {
+		return true, err
+	}
+	if len(page.Records) > 0 {
+		return true, fmt.Errorf("the existing data of partition %q has another shape or size: it has over %d keys",
+			m.Partition, m.KeyCount)
+	}
 	summary, err := m.scanDataset(ctx, store, true)
 	if err != nil {
 		return true, err
