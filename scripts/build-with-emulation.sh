@@ -10,6 +10,6 @@ cd "$(dirname "$0")/.."
 source_directory=$(mktemp -d)
 trap 'rm -rf "$source_directory"' EXIT
 git archive "$1" | tar -x -C "$source_directory"
-rm -r "$source_directory/internal/testing/faultinject"
-cp -R internal/testing/faultinject "$source_directory/internal/testing/"
-go build -C "$source_directory" -trimpath -o "$output_file" ./cmd/bulkmover
+# The two excluded files emulate a power loss, and depend on the commit's own storage code.
+tar -c --exclude image.go --exclude power.go internal/testing/faultinject | tar -x -C "$source_directory"
+go build -C "$source_directory" -o "$output_file" ./cmd/bulkmover
