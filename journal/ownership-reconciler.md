@@ -41,6 +41,10 @@ The other failures were not fixed. They became the limits in docs/recovery.md, u
 - A control backup from an abandoned history gives two operations one ID.
 - At cluster version 4, a late `ApplyDirectoryOwnership` that crosses a second restore still deletes a store.
 
+The checks recognize only the common forms of these limits. Of 300,000 seeds, 6 still fail, and each was read. In 101382, 268858 and 299826 an `Activate` from an abandoned history arrives after a
+restore. In 213092 and 262499 a backup from an abandoned history is restored, and in 263656 version 4 deletes an empty store that a repeated creation has made. Requiring
+the exact prepared attempt in `Activate` would end 101382, and was not tried.
+
 One mutation survived: an `ApplyDirectoryOwnership` that covers no operation. The quarantines before it already do that work, so it was dropped from the list.
 
 ## Not built
