@@ -1,71 +1,65 @@
 package partition
 
-import "time"
-
-const (
-	// The speed doubles after a changeReadPeriod of which the reads took over maxChangeReadShare, and
-	// halves after one of which they took under minChangeReadShare.
-	changeReadPeriod                       = 2 * time.Second
-	minChangeReadShare, maxChangeReadShare = 0.15, 0.4
-	// It can change within a batch, after changeKeysPerWorker for each worker.
-	changeKeysPerWorker = 512
-	// The lowest speed can pause after every keysPerChangePause, except within the last unpausedChangeKeys of a
-	// batch, so that it does not lengthen a cutover.
-	keysPerChangePause, unpausedChangeKeys = 8, 256
-	minChangePause, maxChangePause         = time.Millisecond, 10 * time.Millisecond
+import (
+	"runtime"
+	"time"
 )
 
-// changeReadWorkers selects how many workers read the previous records of a store's change batches: the fewest that
-// keep up. No client waits for those reads, and all workers at once would take every core from the other partitions.
-// Only the store's mutator uses it.
-type changeReadWorkers struct {
-	// doublingCount is 0 for one worker that pauses for half of the time, 1 for one worker, 2 for two, and so on.
-	doublingCount int
-	// readDuration is the time spent reading since periodStartedAt.
-	periodStartedAt time.Time
-	readDuration    time.Duration
+// The previous records of a change batch are read by the fewest workers that finish within a target duration. No client
+// waits for those reads, and all workers at once would take every core from the other partitions.
+// See journal/transfer-routing.md.
+const (
+	// While chunks remain, the transfer's window continues for copyReadDuration. Afterwards the cutover waits for
+	// every batch.
+	copyReadDuration, catchUpReadDuration = 250 * time.Millisecond, 50 * time.Millisecond
+	// The first step measures the reads. It is all of a small batch, so no pause lengthens a cutover.
+	firstStepKeys = 256
+	// The worker count can change after changeKeysPerWorker for each worker.
+	changeKeysPerWorker = 512
+	// A read that takes minDiskReadDuration mostly waits for the disk, so its worker needs no core of its own.
+	minDiskReadDuration = 100 * time.Microsecond
+	// A worker that would finish in half of the target pauses for as long as it has read.
+	keysPerChangePause             = 8
+	minChangePause, maxChangePause = time.Millisecond, 10 * time.Millisecond
+)
+
+// selectChangeWorkers takes the key count of a batch, and the time that a worker has needed for each key so far.
+func selectChangeWorkers(keyCount int, keyDuration, target time.Duration, coreCount int) (count int, hasPauses bool) {
+	serialDuration, maxCount := time.Duration(keyCount)*keyDuration, maxPrefetchWorkers
+	if keyDuration < minDiskReadDuration {
+		maxCount = min(maxCount, max(coreCount*3/4, 1))
+	}
+	return min(int(serialDuration/target)+1, maxCount), 2*serialDuration <= target
 }
 
-func (w *changeReadWorkers) getCount() int { return 1 << max(w.doublingCount-1, 0) }
-
-func (w *changeReadWorkers) recordReads(startedAt, endedAt time.Time) {
-	if w.periodStartedAt.IsZero() {
-		w.periodStartedAt = startedAt
+// newChangeReader returns the recordReader for one change batch.
+func (s *Store) newChangeReader(isCatchUp bool) recordReader {
+	target := copyReadDuration
+	if isCatchUp {
+		target = catchUpReadDuration
 	}
-	w.readDuration += endedAt.Sub(startedAt)
-	elapsed := endedAt.Sub(w.periodStartedAt)
-	if elapsed < changeReadPeriod {
-		return
-	}
-	switch share := float64(w.readDuration) / float64(elapsed); {
-	case share > maxChangeReadShare && w.getCount() < maxPrefetchWorkers:
-		w.doublingCount++
-	case share < minChangeReadShare && w.doublingCount > 0:
-		w.doublingCount--
-	}
-	w.periodStartedAt, w.readDuration = endedAt, 0
-}
-
-// readChangedRecords is readRecordsInParallel for a change batch.
-func (s *Store) readChangedRecords(records []*trackedRecord) (costBytes int, _ error) {
-	var unpausedDuration time.Duration
-	for len(records) > 0 {
-		startedAt, workerCount := time.Now(), s.changeReadWorkers.getCount()
-		stepCount := min(len(records), workerCount*changeKeysPerWorker)
-		hasPause := s.changeReadWorkers.doublingCount == 0 && len(records) > unpausedChangeKeys
-		if hasPause {
-			stepCount = keysPerChangePause
+	return func(records []*trackedRecord) (costBytes int, _ error) {
+		var workerDuration, unpausedDuration time.Duration
+		workerCount, hasPauses, stepCount := 1, false, firstStepKeys
+		for readCount := 0; readCount < len(records); {
+			startedAt, step := time.Now(), records[readCount:min(readCount+stepCount, len(records))]
+			stepCostBytes, err := s.readRecordsInParallel(step, workerCount)
+			if err != nil {
+				return 0, err
+			}
+			elapsed := time.Since(startedAt)
+			readCount, costBytes = readCount+len(step), costBytes+stepCostBytes
+			workerDuration += elapsed * time.Duration(workerCount)
+			if unpausedDuration += elapsed; hasPauses && unpausedDuration >= minChangePause {
+				time.Sleep(min(unpausedDuration, maxChangePause))
+				unpausedDuration = 0
+			}
+			workerCount, hasPauses = selectChangeWorkers(
+				len(records), workerDuration/time.Duration(readCount), target, runtime.GOMAXPROCS(0))
+			if stepCount = workerCount * changeKeysPerWorker; hasPauses {
+				stepCount = keysPerChangePause
+			}
 		}
-		stepCostBytes, err := s.readRecordsInParallel(records[:stepCount], workerCount)
-		if err != nil {
-			return 0, err
-		}
-		if unpausedDuration += time.Since(startedAt); hasPause && unpausedDuration >= minChangePause {
-			time.Sleep(min(unpausedDuration, maxChangePause))
-			unpausedDuration = 0
-		}
-		s.changeReadWorkers.recordReads(startedAt, time.Now())
-		records, costBytes = records[stepCount:], costBytes+stepCostBytes
+		return costBytes, nil
 	}
-	return costBytes, nil
 }

@@ -6,22 +6,22 @@ import (
 )
 
 func TestChangeBatchesUseTheFewestWorkersThatKeepUp(t *testing.T) {
-	var workers changeReadWorkers
-	now := time.Unix(1, 0)
-	// One batch arrives in each second. serialDuration is what its reads would take one worker.
-	for _, phase := range []struct {
-		serialDuration time.Duration
-		expectedCount  int
+	const coreCount, cached, uncached = 4, 10 * time.Microsecond, 500 * time.Microsecond
+	for _, batch := range []struct {
+		keyCount, expectedCount int
+		keyDuration, target     time.Duration
+		expectsPauses           bool
 	}{
-		{100 * time.Millisecond, 1}, {time.Second, 4}, {12 * time.Second, maxPrefetchWorkers}, {100 * time.Millisecond, 1},
+		{10_000, 1, cached, copyReadDuration, true},
+		{20_000, 1, cached, copyReadDuration, false},
+		{8000, 2, cached, catchUpReadDuration, false},
+		{1_000_000, coreCount - 1, cached, catchUpReadDuration, false},
+		{1900, 4, uncached, copyReadDuration, false},
+		{24_000, maxPrefetchWorkers, uncached, copyReadDuration, false},
 	} {
-		for range 20 {
-			duration := phase.serialDuration / time.Duration(workers.getCount())
-			workers.recordReads(now, now.Add(duration))
-			now = now.Add(max(duration, time.Second))
-		}
-		if count := workers.getCount(); count != phase.expectedCount {
-			t.Errorf("%v of reads per second use %d workers; expected %d", phase.serialDuration, count, phase.expectedCount)
+		count, hasPauses := selectChangeWorkers(batch.keyCount, batch.keyDuration, batch.target, coreCount)
+		if count != batch.expectedCount || hasPauses != batch.expectsPauses {
+			t.Errorf("%+v has %d workers, and hasPauses is %t", batch, count, hasPauses)
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (s *Store) applyChanges(
 		s.sweep.changesReceivedAt.Store(new(time.Now()))
 	}
 	writes := []IndexedWrite{{Write: &clusterpb.Write{Mutations: content.mutations}}}
-	writer, err := s.newRecordWriterWithReader(state, writes, s.readChangedRecords)
+	writer, err := s.newRecordWriterWithReader(state, writes, s.newChangeReader(keyrange.IsFull(state.Coverage)))
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,6 @@ type Store struct {
 	cachedResults  cachedResults
 	snapshots      openSnapshots
 
-	changeReadWorkers changeReadWorkers
 	// writeCheckWorkers bounds the concurrent reads of CheckWriteInputs, each of which holds a block.
 	writeCheckWorkers *semaphore.Weighted
 	// rejectedTables has, by path, why the open found that a file is not the manifest's table. No read uses such a file.
