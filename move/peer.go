@@ -167,6 +167,9 @@ func (s peerService) buildStoreReport(
 	report = &clusterpb.StoreReport{
 		LeaderNodeId: s.config.Group.GetLeadership().NodeID, LimitedBy: s.config.Budget.GetLimit(),
 	}
+	if exportedAt := s.chunkExportedAt.Load(); exportedAt != nil {
+		report.ExportsChunks = time.Since(*exportedAt) < transfer.ExportActivityLifetime
+	}
 	s.config.Storage.FillDiskReport(report)
 	s.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
 		report.CatalogIndex, report.CatalogTerm, report.Members = appliedIndex, current.GetLastTerm(), current.GetMembers()
@@ -225,7 +228,9 @@ func (s peerService) Export(
 	}
 	period := local.usable.Load()
 	response, err := s.config.Bulk.Export(ctx, request, openView, pacer)
-	local.recordDamage(period, err)
+	if local.recordDamage(period, err); err == nil && request.GetRange() != nil {
+		s.chunkExportedAt.Store(new(time.Now()))
+	}
 	return response, err
 }
 

@@ -86,6 +86,8 @@ type Replica struct {
 	changed notify.Signal
 	// progress maps the move ID of each running mover to its immutable report after its latest Step.
 	progress sync.Map
+	// chunkExportedAt is the end of the latest export of a chunk, or nil.
+	chunkExportedAt atomic.Pointer[time.Time]
 	// isRunning is true from the start of Run until its context ends. wasCatalogCurrent is true once Run has seen
 	// Group.IsCatalogCurrent, which shows that the catalog has the group's history.
 	isRunning, wasCatalogCurrent atomic.Bool

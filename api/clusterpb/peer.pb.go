@@ -1620,6 +1620,8 @@ type StoreReport struct {
 	IsRestoring bool `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	// Set instead of state if the copy needs a repair, and is still exact at its applied index. It exports at that index.
 	OutdatedState *StoreState `protobuf:"bytes,110,opt,name=outdated_state,json=outdatedState,proto3" json:"outdated_state,omitempty"`
+	// Whether the node has lately exported a chunk of any store, and so needs its outgoing link for that.
+	ExportsChunks bool `protobuf:"varint,170,opt,name=exports_chunks,json=exportsChunks,proto3" json:"exports_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1834,6 +1836,13 @@ func (x *StoreReport) GetOutdatedState() *StoreState {
 		return x.OutdatedState
 	}
 	return nil
+}
+
+func (x *StoreReport) GetExportsChunks() bool {
+	if x != nil {
+		return x.ExportsChunks
+	}
+	return false
 }
 
 // ChangeBacklog measures the writes to a store after a log index.
@@ -2943,7 +2952,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\bpeak_lag\x18\x06 \x01(\x01R\apeakLag\x12\x1f\n" +
 	"\vlag_seconds\x18\a \x01(\x01R\n" +
 	"lagSeconds\x12!\n" +
-	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\xe8\t\n" +
+	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\x90\n" +
+	"\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2974,7 +2984,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rrestore_count\x18( \x01(\x04R\frestoreCount\x12L\n" +
 	"\x12unreadable_records\x18) \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x11unreadableRecords\x12!\n" +
 	"\fis_restoring\x18* \x01(\bR\visRestoring\x12G\n" +
-	"\x0eoutdated_state\x18n \x01(\v2 .bulkmover.cluster.v1.StoreStateR\routdatedStateJ\x04\b\x1f\x10 \"\x81\x01\n" +
+	"\x0eoutdated_state\x18n \x01(\v2 .bulkmover.cluster.v1.StoreStateR\routdatedState\x12&\n" +
+	"\x0eexports_chunks\x18\xaa\x01 \x01(\bR\rexportsChunksJ\x04\b\x1f\x10 \"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +

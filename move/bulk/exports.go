@@ -50,7 +50,7 @@ type exportedFile struct {
 
 // exportBudget admits exports in order of priority, then of arrival.
 type exportBudget struct {
-	// availableBytes is negative after a cutover export, or a file over its limit, has overdrawn it.
+	// availableBytes is negative after a cutover export, a forwarded file or a file over its limit has overdrawn it.
 	availableBytes int64
 	waiters        []*exportWaiter
 }
@@ -172,11 +172,11 @@ func (e *Exports) reserveBytes(ctx context.Context, budget *exportBudget, byteCo
 	return err
 }
 
-// tryReserveChunkBytes takes memory from the chunks' budget, unless that would delay an export.
-func (e *Exports) tryReserveChunkBytes(byteCount int64) bool {
+// tryReserveChunkBytes takes memory from the chunks' budget, ahead of waiting exports, and up to overdraftBytes past it.
+func (e *Exports) tryReserveChunkBytes(byteCount, overdraftBytes int64) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	isAvailable := len(e.chunkBudget.waiters) == 0 && byteCount <= e.chunkBudget.availableBytes
+	isAvailable := byteCount <= e.chunkBudget.availableBytes+overdraftBytes
 	if isAvailable {
 		e.chunkBudget.availableBytes -= byteCount
 	}

@@ -9,11 +9,12 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
-// forwardedFiles holds the downloads that other receivers read while they arrive. They count against the
-// memory for exported chunks.
+// forwardedFiles holds the downloads that other receivers read while they arrive. Their blocks count against the
+// memory for exported chunks, which they may overdraw by reservedBytes: exports would otherwise leave them none.
 type forwardedFiles struct {
-	exports *Exports
-	// offered announces each new element of files.
+	exports       *Exports
+	reservedBytes int64
+	// offered announces each new element of files, and each staging of one.
 	offered notify.Signal
 
 	// mutex guards files and the fields of each file.
@@ -29,22 +30,24 @@ type forwardedFile struct {
 	changed notify.Signal
 
 	blocks []*block
-	// hasEnded is true once no further block will arrive, whether or not the file is complete.
+	// sizeBytes is the size of blocks, which is charged to the exports.
+	sizeBytes int64
+	// hasEnded is true once no further block will be added, whether or not the file is complete.
 	hasEnded bool
 	// referenceCount counts the download and the readers. The blocks are released when it reaches 0.
 	referenceCount int
 }
 
-func newForwardedFiles(exports *Exports) *forwardedFiles {
-	return &forwardedFiles{exports: exports, files: map[exportKey]*forwardedFile{}}
+func newForwardedFiles(exports *Exports, reservedBytes int64) *forwardedFiles {
+	return &forwardedFiles{exports: exports, reservedBytes: reservedBytes, files: map[exportKey]*forwardedFile{}}
 }
 
-// offerFile returns a file that the caller must fill and release, or nil if there is no memory for it.
+// offerFile returns a file that the caller must fill and release, or nil if it is offered already.
 func (f *forwardedFiles) offerFile(file *clusterpb.File) *forwardedFile {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	key := getExportKey(file)
-	if f.files[key] != nil || !f.exports.tryReserveChunkBytes(int64(file.Size)) {
+	if f.files[key] != nil {
 		return nil
 	}
 	f.files[key] = &forwardedFile{owner: f, key: key, referenceCount: 1}
@@ -64,9 +67,15 @@ func (f *forwardedFiles) openFile(ctx context.Context, file *clusterpb.File) io.
 	return &forwardedReader{ctx: ctx, file: offered}
 }
 
-// appendBlock takes ownership of b.
+// appendBlock takes ownership of b. Without memory for it, the offer ends, and the readers continue from the holder.
+// Such a block is left to the garbage collector, because the download has yet to write it.
 func (f *forwardedFile) appendBlock(b *block) {
-	f.update(func() { f.blocks = append(f.blocks, b) })
+	f.update(func() {
+		byteCount := int64(len(b.data))
+		if f.hasEnded = f.hasEnded || !f.owner.exports.tryReserveChunkBytes(byteCount, f.owner.reservedBytes); !f.hasEnded {
+			f.blocks, f.sizeBytes = append(f.blocks, b), f.sizeBytes+byteCount
+		}
+	})
 }
 
 func (f *forwardedFile) endContent() {
@@ -82,7 +91,7 @@ func (f *forwardedFile) release() {
 			b.release()
 		}
 		delete(f.owner.files, f.key)
-		f.owner.exports.releaseChunkBytes(int64(f.key.size))
+		f.owner.exports.releaseChunkBytes(f.sizeBytes)
 	})
 }
 

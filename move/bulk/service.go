@@ -19,6 +19,8 @@ const (
 	chunkMemoryEighths, maxChunkMemoryBytes     = 6, 384 << 20
 	changeMemoryEighths, maxChangeMemoryBytes   = 1, 64 << 20
 	receiveMemoryEighths, maxReceiveMemoryBytes = 1, 64 << 20
+	// The rest of the chunks' memory is reserved for forwarded files.
+	maxExportMemoryBytes = 320 << 20
 )
 
 // Network makes the connections between nodes. It is where a host authenticates and encrypts them.
@@ -67,10 +69,11 @@ type Service struct {
 // NewService returns a service that holds no file. It sends files only while Serve runs.
 func NewService(config Config) *Service {
 	eighthBytes := config.MemoryBytes / 8
-	exports := newExports(min(chunkMemoryEighths*eighthBytes, maxChunkMemoryBytes),
-		min(changeMemoryEighths*eighthBytes, maxChangeMemoryBytes))
+	chunkBytes := min(chunkMemoryEighths*eighthBytes, maxChunkMemoryBytes)
+	exportBytes := min(chunkBytes, maxExportMemoryBytes)
+	exports := newExports(exportBytes, min(changeMemoryEighths*eighthBytes, maxChangeMemoryBytes))
 	return &Service{
-		Exports: exports, config: config, forwarding: newForwardedFiles(exports),
+		Exports: exports, config: config, forwarding: newForwardedFiles(exports, chunkBytes-exportBytes),
 		connections:        &connectionPool{network: config.Network, descriptors: config.Descriptors},
 		receiveMemoryBytes: min(receiveMemoryEighths*eighthBytes, maxReceiveMemoryBytes),
 	}
@@ -89,6 +92,9 @@ func (s *Service) StageFile(
 ) error {
 	open := func() (io.ReadCloser, error) { return s.startDownload(ctx, request, arrivedBytes), nil }
 	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
+	if request.IsForwarded {
+		s.forwarding.offered.Broadcast() // A receiver that has come after the download reads the staged file.
+	}
 	if err != nil {
 		slog.Debug("download failed", "priority", request.Priority, "arrived_bytes", arrivedBytes.Load(), "error", err)
 	}

@@ -125,11 +125,7 @@ func (m *Mover) stepWindow() bool {
 	if !hasChunksLeft || m.isBacklogOverThreshold() {
 		position.WrittenBytesPerSecond = m.sources.GetNewestReport().GetWrittenBytesPerSecond()
 	}
-	m.session.ReceivingLeader = clusterpb.PeerAddress{}
-	if leader := m.destination.getLeader(); leader != nil {
-		m.session.ReceivingLeader = leader.Address
-	}
-	m.session.LowPriorityExporter = m.config.Address
+	m.session.Forwarders, m.session.LowPriorityExporter = m.destination.listForwarders(), m.config.Address
 	m.stepRateLimit()
 	m.session.Step(position, m.listExporters(hasChunksLeft), m.listReceivers())
 	m.proposeStagedItems()

@@ -147,6 +147,21 @@ func (d *destination) listLiveMembers() []*transfer.WatchedReplica {
 	})
 }
 
+// listForwarders returns the replicas that may forward chunks. The leader serves the clients, so it is among them only
+// while a follower also exports: two links cannot carry what a group sends in both roles.
+func (d *destination) listForwarders() (addresses []clusterpb.PeerAddress) {
+	leader, members := d.getLeader(), d.listLiveMembers()
+	includesLeader := slices.ContainsFunc(members, func(replica *transfer.WatchedReplica) bool {
+		return replica != leader && replica.Report.ExportsChunks
+	})
+	for _, replica := range members {
+		if replica != leader || includesLeader {
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	return addresses
+}
+
 // getLagBytes returns how many logical bytes of the checkpoint a live replica lacks.
 func (d *destination) getLagBytes(replica *transfer.WatchedReplica) uint64 {
 	total := d.state.GetSummary().GetLogicalBytes()

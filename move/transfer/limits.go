@@ -11,6 +11,8 @@ const (
 	MaxChangeFileBytes = 8 << 20
 	// UnreadExportTimeout frees a file whose release was lost, for example with its mover.
 	UnreadExportTimeout = 5 * time.Second
+	// ExportActivityLifetime is how long after its latest chunk a node reports ExportsChunks.
+	ExportActivityLifetime = 2 * time.Second
 	// UnappliedFileRetention is how long after its latest StageFile call a receiver keeps a file that no command names.
 	UnappliedFileRetention = 60 * time.Second
 )

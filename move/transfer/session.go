@@ -123,8 +123,8 @@ type Session struct {
 	MaxBytesPerSecond uint64
 	// LastError is the most recent failure of an export or a download.
 	LastError error
-	// ReceivingLeader, if set, is the receiver that forwards no file. While it is unset, none does.
-	ReceivingLeader clusterpb.PeerAddress
+	// Forwarders holds the receivers that may send chunks on to the others.
+	Forwarders []clusterpb.PeerAddress
 	// LowPriorityExporter, if set, exports no chunk while two other exporters are usable and not slow. It exports
 	// no change batch that is likely to be a staged file while another exporter is usable and fast.
 	LowPriorityExporter clusterpb.PeerAddress

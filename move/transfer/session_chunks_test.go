@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ func newChunkFixture() *chunkFixture {
 		f.exporters = append(f.exporters, clusterpb.NewPeerAddress(1, 1+nodeID, "source"))
 		f.receivers = append(f.receivers, clusterpb.NewPeerAddress(2, 4+nodeID, "destination"))
 	}
-	f.LowPriorityExporter, f.ReceivingLeader = f.exporters[2], f.receivers[2]
+	f.LowPriorityExporter, f.Forwarders = f.exporters[2], f.receivers[:2]
 	for key := range byte(200) {
 		f.plan.ranges = append(f.plan.ranges, &clusterpb.KeyRange{Start: []byte{key}, End: []byte{key + 1}})
 	}
@@ -192,16 +193,16 @@ func (f *chunkFixture) countFilesByLink(t *testing.T, fastReceivers ...int) map[
 	return counts
 }
 
-func TestFollowersForwardPartOfTheFilesAndTheLeaderNone(t *testing.T) {
+func TestEachChunkLeavesTheSourceOnceAndTheLeaderForwardsNone(t *testing.T) {
 	f := newChunkFixture()
 	f.stepAfter(0, WindowChunks)
 	sentCounts := map[uint64]int{}
 	for link, count := range f.countFilesByLink(t) {
 		sentCounts[link[0]] += count
 	}
-	if forwardedCount := sentCounts[4] + sentCounts[5]; forwardedCount < WindowChunks/2 || sentCounts[6] > 0 {
-		t.Errorf("the files sent by each node are %v; expected half a copy from nodes 4 and 5, and none from node 6",
-			sentCounts)
+	expected := map[uint64]int{1: WindowChunks / 2, 2: WindowChunks / 2, 4: WindowChunks, 5: WindowChunks}
+	if !maps.Equal(sentCounts, expected) {
+		t.Errorf("the files sent by each node are %v; expected %v", sentCounts, expected)
 	}
 }
 
@@ -209,8 +210,8 @@ func TestFollowerThatIsBehindForwardsNothing(t *testing.T) {
 	f := newChunkFixture()
 	f.stepAfter(0, WindowChunks)
 	// Node 4 finishes no download. It is as far as the others only at the first file.
-	if counts := f.countFilesByLink(t, 1, 2); counts[[2]uint64{4, 5}]+counts[[2]uint64{4, 6}] > 1 {
-		t.Errorf("the files by link are %v; expected at most one from node 4", counts)
+	if counts := f.countFilesByLink(t, 1, 2); counts[[2]uint64{4, 5}] > 1 || counts[[2]uint64{4, 6}] > 1 {
+		t.Errorf("the files by link are %v; expected at most the first from node 4", counts)
 	}
 }
 

@@ -7,62 +7,68 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// maxForwarderLag is how many more downloads than its receiver a forwarder may have in progress.
-const maxForwarderLag = 1
+// maxForwarderLag is the most files by which a forwarder and its receiver may be apart.
+const maxForwarderLag = 2
 
-const raftLinkFactor = 2
-
-// link is the direction from one node to another.
-type link struct{ sender, receiver clusterpb.PeerAddress }
-
-// selectSenders maps each receiver of item to the node that it downloads from: the exporter, or a follower that
-// forwards the chunk while it arrives there.
+// selectSenders maps each receiver of item to the node that it downloads from. A chunk leaves its exporter once, for a
+// forwarder that sends it on to the other receivers while it arrives. The forwarders take turns, so one that stalls
+// delays only its own chunks. See journal/transfer-routing.md.
 //
-// Each receiver takes the link with the fewest downloads in progress. That spreads the bytes over all links,
-// takes about a third of them off the exporters, and gives a slow link fewer files. A follower forwards only to
-// receivers that are no further ahead, so that a slow one delays nobody. See journal/bulk-transport.md.
+// A receiver that has fallen behind the forwarder downloads from the exporter, which holds the file anyway. Whether its
+// own disk or the forwarder's link is the cause, another forwarded file would only wait.
 func (s *Session) selectSenders(item *Item) map[clusterpb.PeerAddress]clusterpb.PeerAddress {
-	linkCounts, receiverCounts := map[link]int{}, map[clusterpb.PeerAddress]int{}
-	for _, other := range s.Items {
-		for _, stage := range other.stages {
-			if other.IsChunk() && s.calls.IsOutstanding(stage.callID) {
-				linkCounts[link{stage.sender, stage.address}]++
-				receiverCounts[stage.address]++
-			}
-		}
+	var forwarder clusterpb.PeerAddress
+	if item.IsChunk() && !s.config.IsDirect {
+		forwarder = s.selectForwarder(item.chunkNumber)
 	}
-	// The leader is last, since it forwards nothing.
-	receivers := slices.Clone(s.receivers)
-	slices.SortStableFunc(receivers, func(a, b clusterpb.PeerAddress) int {
-		switch s.ReceivingLeader {
-		case a:
-			return 1
-		case b:
-			return -1
-		}
-		return cmp.Compare(receiverCounts[a], receiverCounts[b])
-	})
 	senders := map[clusterpb.PeerAddress]clusterpb.PeerAddress{}
-	var forwarders []clusterpb.PeerAddress
-	for _, receiver := range receivers {
-		candidates := slices.DeleteFunc(slices.Clone(forwarders), func(forwarder clusterpb.PeerAddress) bool {
-			return receiverCounts[forwarder] > receiverCounts[receiver]+maxForwarderLag
-		})
-		senders[receiver] = slices.MinFunc(append(candidates, item.exporter), func(a, b clusterpb.PeerAddress) int {
-			return cmp.Compare(s.getLinkCost(link{a, receiver}, item, linkCounts), s.getLinkCost(link{b, receiver}, item, linkCounts))
-		})
-		if item.IsChunk() && !s.ReceivingLeader.IsZero() && senders[receiver] == item.exporter && !s.config.IsDirect {
-			forwarders = append(forwarders, receiver)
+	for _, receiver := range s.receivers {
+		senders[receiver] = item.exporter
+		if !forwarder.IsZero() && receiver != forwarder && s.countFilesBehind(receiver, forwarder) < maxForwarderLag {
+			senders[receiver] = forwarder
 		}
 	}
 	return senders
 }
 
-// getLinkCost counts a link from a follower to its leader twice, because it also carries Raft's messages.
-func (s *Session) getLinkCost(candidate link, item *Item, downloadCounts map[link]int) int {
-	cost := downloadCounts[candidate] + 1
-	if candidate.receiver == s.ReceivingLeader && candidate.sender != item.exporter {
-		cost *= raftLinkFactor
+// selectForwarder returns the forwarder that has the fewest downloads to serve, of those that are not behind another
+// receiver, or the zero address. chunkNumber breaks ties.
+func (s *Session) selectForwarder(chunkNumber int) clusterpb.PeerAddress {
+	var candidates []clusterpb.PeerAddress
+	for index := range s.Forwarders {
+		candidate := s.Forwarders[(index+chunkNumber)%len(s.Forwarders)]
+		isAhead := func(other clusterpb.PeerAddress) bool { return s.countFilesBehind(candidate, other) >= maxForwarderLag }
+		if slices.Contains(s.receivers, candidate) && !slices.ContainsFunc(s.receivers, isAhead) {
+			candidates = append(candidates, candidate)
+		}
 	}
-	return cost
+	if len(candidates) == 0 {
+		return clusterpb.PeerAddress{}
+	}
+	servedCounts := map[clusterpb.PeerAddress]int{}
+	for _, item := range s.Items {
+		for _, stage := range item.stages {
+			if s.calls.IsOutstanding(stage.callID) {
+				servedCounts[stage.sender]++
+			}
+		}
+	}
+	return slices.MinFunc(candidates,
+		func(a, b clusterpb.PeerAddress) int { return cmp.Compare(servedCounts[a], servedCounts[b]) })
+}
+
+// countFilesBehind returns how many more files receiver is downloading than other.
+func (s *Session) countFilesBehind(receiver, other clusterpb.PeerAddress) (fileCount int) {
+	for _, item := range s.Items {
+		for _, stage := range item.stages {
+			switch {
+			case !s.calls.IsOutstanding(stage.callID):
+			case stage.address == receiver && receiver != other:
+				fileCount++
+			case stage.address == other:
+				fileCount--
+			}
+		}
+	}
+	return fileCount
 }

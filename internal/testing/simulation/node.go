@@ -33,9 +33,14 @@ type node struct {
 	// sendBytesPerSecond, unless it is 0, limits the exported files that the node sends. It is busy until nextSendAt.
 	sendBytesPerSecond float64
 	nextSendAt         time.Duration
+	// nextExportAt is when the disk has read the exports so far, in the model of links.go.
+	nextExportAt time.Duration
 	// staleDuration is how long the movers of this node outlive its leadership.
 	staleDuration time.Duration
 	wipedAt       time.Duration
+
+	// sendCredit and receiveCredit are the bytes left in a tick of the links, which also count sentBytes.
+	sendCredit, receiveCredit, sentBytes uint64
 
 	receivedBytes  uint64
 	lastCallNumber uint64
@@ -76,6 +81,7 @@ type process struct {
 	exports           map[fileID]*exportedFile
 	// exportCount and downloadCount count the operations that share the node's rates.
 	exportCount, downloadCount int
+	exportsChunksUntil         time.Duration
 	downloads                  map[stagedFileID]*download
 	progressReporters          map[stagedFileID]func(completedBytes uint64)
 	// downloadLimits is keyed by store ID.

@@ -13,6 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/mover"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
@@ -166,12 +167,17 @@ func (n *node) exportFile(local *store, request *clusterpb.ExportRequest, report
 	}
 	n.exportCount++
 	duration := min(getDuration(files[0].Size, n.getRate(n.exportCount)), maxExportDuration)
+	if n.linkBytesPerSecond > 0 {
+		duration = n.reserveExportTime(files[0].Size)
+	}
 	for elapsed := downloadStepDuration; elapsed < duration; elapsed += downloadStepDuration {
 		n.runAfter(elapsed, func() { report(uint64(float64(files[0].Size) * elapsed.Seconds() / duration.Seconds())) })
 	}
 	n.runAfter(duration, func() {
 		n.exportCount--
-		n.holdExport(files[0])
+		if n.holdExport(files[0]); request.GetRange() != nil {
+			n.exportsChunksUntil = n.now + transfer.ExportActivityLifetime
+		}
 		respond(response, nil)
 	})
 }
@@ -188,7 +194,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 		report := &clusterpb.StoreReport{
 			CatalogIndex: n.appliedIndex, Members: n.members, Partition: n.catalog.GetPartition(request.Partition),
 			AvailableDiskBytes: availableDiskBytes - n.usedDiskBytes, DiskLow: n.isDiskLow,
-			ChangeIndexLimitBytes: partition.RetainedChangeIndexBytes,
+			ChangeIndexLimitBytes: partition.RetainedChangeIndexBytes, ExportsChunks: n.now < n.exportsChunksUntil,
 		}
 		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
 		report.Store = n.catalog.GetStore(storeID)

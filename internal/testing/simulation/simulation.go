@@ -34,6 +34,8 @@ type config struct {
 	partitions []partitionShape
 	// bytesPerSecond is the rate at which a node exports, and at which it downloads.
 	bytesPerSecond float64
+	// linkBytesPerSecond, unless it is 0, limits each direction of each node, and selects the model of links.go.
+	linkBytesPerSecond float64
 	// logRetention, changeIndexLimit and retainedChangeIndexLimit count log entries.
 	logRetention, changeIndexLimit, retainedChangeIndexLimit int
 	// generationSize is Write.GenerationSize. If it is 0, writes have no ID and are never repeated.
@@ -78,6 +80,8 @@ type simulation struct {
 	nodesByAddress map[string]*node
 	models         []*partitionModel
 	network        network
+	// flows is in the order of their start.
+	flows []*flow
 	// files holds the content of every exported file. A node can read only those that it holds.
 	files       map[fileID][]record
 	fileResults map[fileID][]storemachine.StoredResult
@@ -118,6 +122,9 @@ func runSimulation(config config, scenario func(*simulation)) (s *simulation, er
 	}()
 	for range config.groupCount {
 		s.addGroup()
+	}
+	if config.linkBytesPerSecond > 0 {
+		s.tickLinks()
 	}
 	s.waitUntil("every group has a leader", 10*time.Second, func() bool {
 		return !slices.ContainsFunc(s.groups, func(g *group) bool { return g.getLeader() == nil })

@@ -152,7 +152,11 @@ func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func()
 	}
 	started := &download{sizeBytes: request.File.Size}
 	n.downloads[id] = started
-	n.downloadFile(request, started, isCancelled, func(err error) {
+	downloadFile := n.downloadFile
+	if n.linkBytesPerSecond > 0 {
+		downloadFile = n.startFlow
+	}
+	downloadFile(request, started, isCancelled, func(err error) {
 		delete(n.downloads, id)
 		if len(started.followers) == 0 {
 			delete(n.progressReporters, id)

@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// hardware has the rates that pacing leaves to moves on a profile of the benchmark. On "fast", the cores limit exports.
+type hardware struct{ diskBytesPerSecond, linkBytesPerSecond float64 }
+
+var profiles = map[string]hardware{"reference": {250e6, 290e6}, "fast": {1000e6, 1160e6}}
+
+// newLinkConfig returns partitionCount partitions that each last duration at the disk's rate.
+func newLinkConfig(profile hardware, partitionCount int, duration time.Duration) config {
+	config := newConfig(1, getChunkCount(uint64(profile.diskBytesPerSecond*duration.Seconds())))
+	config.bytesPerSecond, config.linkBytesPerSecond = profile.diskBytesPerSecond, profile.linkBytesPerSecond
+	config.partitions = slices.Repeat(config.partitions, partitionCount)
+	return config
+}
+
+func TestMoveFillsTheDiskAndItsSourceSendsOneCopy(t *testing.T) {
+	for name, profile := range profiles {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, newLinkConfig(profile, 1, 20*time.Second), 100*time.Millisecond, func(s *simulation) {
+				move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+				s.runFor(2 * time.Second)
+				rate := s.measureCopyRate(move, 15*time.Second)
+				var copyCounts []float64
+				for role := range 2 * groupSize {
+					copyCounts = append(copyCounts, float64(s.getNodeByRole(role).sentBytes)/float64(s.getNodeByRole(groupSize).receivedBytes))
+				}
+				t.Logf("%.0f MB/s; the nodes have sent %.2f copies", rate/1e6, copyCounts)
+				if rate < 0.96*profile.diskBytesPerSecond || copyCounts[1]+copyCounts[2] > 1.1 || copyCounts[0]+copyCounts[groupSize] > 0.01 {
+					t.Error("expected 96% of the disk's rate, one copy from the source's followers, and none from a leader")
+				}
+			})
+		})
+	}
+}
+
+func TestOppositeMovesFillTheDisks(t *testing.T) {
+	t.Parallel()
+	profile := profiles["reference"]
+	runScenario(t, newLinkConfig(profile, 4, 15*time.Second), 100*time.Millisecond, func(s *simulation) {
+		var moves []*moveRecord
+		for _, model := range s.models {
+			moves = append(moves, s.startMove(model, s.drawOtherGroup(model.owner), &bulkmoverpb.MoveOptions{}, 0))
+		}
+		const duration = 25 * time.Second
+		s.runFor(duration)
+		for _, move := range moves {
+			rate := float64(move.getIncomingState().GetSummary().GetLogicalBytes()) / duration.Seconds()
+			t.Logf("%.0f MB/s; the destination's leader has sent %.0f MB/s, and a follower %.0f", rate/1e6,
+				float64(move.destination.getLeader().sentBytes)/duration.Seconds()/1e6,
+				float64(move.destination.listFollowers()[0].sentBytes)/duration.Seconds()/1e6)
+			if rate < 0.85*profile.diskBytesPerSecond/2 {
+				t.Error("expected 85% of half of the disk's rate")
+			}
+		}
+	})
+}
