@@ -84,7 +84,7 @@ func TestOutdatedCopyOfAnArrivingStoreLetsItsMoveEnd(t *testing.T) {
 			move := s.pauseInMidCopy()
 			outdated := s.leaveOutdatedCopy(move.destination, func() {
 				move.setPaused(false)
-				s.waitForCopiedBytes(move, move.getIncomingState().Summary.LogicalBytes+1)
+				s.waitForCopiedBytes(move, move.getIncomingState().Summary.LogicalBytes+chunkRecordBytes/2)
 				move.setPaused(true)
 				s.runFor(3 * time.Second)
 			})
