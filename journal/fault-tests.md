@@ -66,6 +66,8 @@ One is added: no node of a data group may become ready on its substitute. A copy
 | The first version of `group rebuild` | 11 | A new bug: an empty control group denied a partition 0.2 s after its election. See [group-rebuild.md](group-rebuild.md). |
 | After that fix | 16 | A new bug: an empty control group let a data group without its volumes form. |
 
+Nine runs then found no violation (seeds 1, 14, 15, 18, 21 to 23, 31 and 32), and so did seed 41 on a later commit, with 8 or 30 moves each.
+
 Two limits follow the documented promises. Only a running data group can tell an empty control group from a new one, so the data groups have no other fault meanwhile. And the control hosts
 reboot when their volumes return, because the empty group has replaced their markers. A machine that is reverted with its memory is not among the faults: the paused process would keep its port.
 `TestRunningGroupBelowTheControlRecordStopsServing` covers that.
