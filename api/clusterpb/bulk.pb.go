@@ -154,7 +154,9 @@ func (x *ReadFileRequest) GetIsForwarded() bool {
 type ReadFileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the node does not send the file. It then closes the connection.
-	Refusal       string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Whether the upper bits of a grant may carry the queueing delay of the latest block.
+	AcceptsDelays bool `protobuf:"varint,150,opt,name=accepts_delays,json=acceptsDelays,proto3" json:"accepts_delays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *ReadFileResponse) GetRefusal() string {
 	return ""
 }
 
+func (x *ReadFileResponse) GetAcceptsDelays() bool {
+	if x != nil {
+		return x.AcceptsDelays
+	}
+	return false
+}
+
 var File_clusterpb_bulk_proto protoreflect.FileDescriptor
 
 const file_clusterpb_bulk_proto_rawDesc = "" +
@@ -214,9 +223,10 @@ const file_clusterpb_bulk_proto_rawDesc = "" +
 	"\bpriority\x18\b \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12/\n" +
 	"\x14min_bytes_per_second\x18\t \x01(\x04R\x11minBytesPerSecond\x12!\n" +
 	"\fis_forwarded\x18\n" +
-	" \x01(\bR\visForwarded\",\n" +
+	" \x01(\bR\visForwarded\"T\n" +
 	"\x10ReadFileResponse\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusalB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12&\n" +
+	"\x0eaccepts_delays\x18\x96\x01 \x01(\bR\racceptsDelaysB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_bulk_proto_rawDescOnce sync.Once
