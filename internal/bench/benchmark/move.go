@@ -62,11 +62,12 @@ func (r *run) performMoves(ctx context.Context, onKillFraction func()) error {
 	return err
 }
 
-func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*bulkmoverpb.MoveProgress)) error {
-	result := r.result.Moves[moveIndex]
+// moveUntilAcknowledged starts the move that result describes, and cancels it after an error.
+func (r *run) moveUntilAcknowledged(
+	ctx context.Context, result *MoveResult, start time.Time, onProgress func(*bulkmoverpb.MoveProgress),
+) error {
 	startContext, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	start := time.Now()
 	move, err := r.client.Admin().StartMove(startContext, &bulkmoverpb.StartMoveRequest{
 		Partition: result.Partition, DestinationGroup: result.DestinationGroup,
 		Options: &bulkmoverpb.MoveOptions{MaxRate: r.MaxRate},
@@ -83,15 +84,23 @@ func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*b
 		return fmt.Errorf("move %d: %w", move.Id, err)
 	}
 	result.AcknowledgedSeconds = time.Since(start).Seconds()
+	return nil
+}
+
+func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*bulkmoverpb.MoveProgress)) error {
+	result, start := r.result.Moves[moveIndex], time.Now()
+	if err := r.moveUntilAcknowledged(ctx, result, start, onProgress); err != nil {
+		return err
+	}
 	if err := r.waitUntilReplicated(ctx, result); err != nil {
-		return fmt.Errorf("move %d: %w", move.Id, err)
+		return fmt.Errorf("move %d: %w", result.ID, err)
 	}
 	result.Seconds = time.Since(start).Seconds()
 	result.KeyCount, result.LogicalBytes = r.moving[moveIndex].GetLiveTotals()
 	result.Rate = float64(result.LogicalBytes) / 1e6 / result.Seconds
 	result.KeysPerSecond = float64(result.KeyCount) / result.Seconds
 	r.printf("Move %d: complete after %.2f s at %.1f MB/s, cutover %.1f ms",
-		move.Id, result.Seconds, result.Rate, result.CutoverMs)
+		result.ID, result.Seconds, result.Rate, result.CutoverMs)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -131,6 +132,22 @@ func retryBulkRequest(ctx context.Context, send func(context.Context) error) err
 		cancel()
 		if err == nil || attempt == bulkRequestAttempts || ctx.Err() != nil || errors.Is(err, client.ErrInvalid) {
 			return err
+		}
+	}
+}
+
+// ListLoadedRecords yields, without end, the records that Load leaves, in a random order that begins at rank. Writing
+// them again changes no model of a partition without other writes. The slices are valid until the next record.
+func (d *Dataset) ListLoadedRecords(rank uint64) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for record := []byte(nil); ; rank++ {
+			index := d.permuteIndex(rank % d.KeyCount)
+			if generation, isLive := d.getLoadedState(index); isLive {
+				record = d.appendValue(d.appendKey(record[:0], index), index, generation)
+				if !yield(record[:KeyBytes], record[KeyBytes:]) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -74,6 +74,8 @@ type StreamResult struct {
 	// SendDelays is the generator's share of the latencies: from the scheduled to the actual send.
 	SendDelays Histogram `json:"send_delays"`
 	FirstError string    `json:"first_error,omitempty"`
+	// UnsentCount counts the failures of requests beyond Stream.MaxInFlight.
+	UnsentCount uint64 `json:"unsent_count,omitempty"`
 	// Gaps are a probe's intervals of at least minReportedGap between two successes.
 	Gaps []Gap `json:"gaps,omitempty"`
 
@@ -114,6 +116,7 @@ func (r *StreamResult) Merge(other *StreamResult) {
 	for phase, latencies := range other.Phases {
 		r.getOrCreatePhase(phase).Merge(latencies)
 	}
+	r.UnsentCount += other.UnsentCount
 	r.SendDelays.Merge(&other.SendDelays)
 	if r.FirstError == "" {
 		r.FirstError = other.FirstError
@@ -263,6 +266,9 @@ func (r *streamRun) recordResult(scheduled time.Time, sendDelay time.Duration, e
 		}
 	}
 	if err != nil {
+		if errors.Is(err, errTooManyInFlight) {
+			r.result.UnsentCount++
+		}
 		if r.result.FirstError == "" {
 			r.result.FirstError = err.Error()
 		}

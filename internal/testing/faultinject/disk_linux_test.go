@@ -127,3 +127,26 @@ func TestFilesInMemoryAreChargedAsBehindPageCache(t *testing.T) {
 	readFile(restarted, 0, fileBytes)
 	readFile(restarted, unix.O_DIRECT, 2*fileBytes)
 }
+
+// BenchmarkColdRead reads 256 KiB blocks of a file in memory on the fast profile, whose limit is 2,000 MB/s.
+func BenchmarkColdRead(b *testing.B) {
+	const blockBytes, fileBytes = 256 << 10, 256 << 20
+	directory, err := os.MkdirTemp("/dev/shm", "faultinject-")
+	requireNoError(b, err)
+	defer os.RemoveAll(directory)
+	injector := newTestInjector(b, Config{Profile: "fast"})
+	injector.pageCache = newPageCache(fileBytes / 4)
+	file := createFile(b, injector.WrapFS(vfs.Default), filepath.Join(directory, "file"), fileBytes)
+	requireNoError(b, file.Sync())
+	defer file.Close()
+	var blockCount atomic.Int64
+	b.SetBytes(blockBytes)
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		for buffer := make([]byte, blockBytes); iterations.Next(); {
+			if _, err := file.ReadAt(buffer, blockCount.Add(1)*blockBytes%fileBytes); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}
