@@ -73,8 +73,17 @@ func TestWriteAppliesAfterADeletionAboveADamagedBlock(t *testing.T) {
 	t.Parallel()
 	store, key := newReplicas(t, 1)[0], formatKey(damagedKeyIndex)
 	value := store.model.records[key]
+	// A compaction would remove the deleted value.
+	reopenWithoutCompactions := func() {
+		requireNoError(t, store.Flush())
+		store.closeDurably()
+		model := store.model
+		store = openLayeredStore(t, store.fs)
+		store.model = model
+	}
+	reopenWithoutCompactions()
 	store.write(newDelete(key))
-	store = store.reopenStore()
+	reopenWithoutCompactions()
 	store.flipValueBit(store.getRecordPath(damagedKeyIndex), value)
 	requireNoError(t, store.CheckWriteInputs(t.Context(), &clusterpb.Write{Mutations: listPuts(damagedKeyIndex, damagedKeyIndex+1)}))
 	store.write(newPut(key, nil))
