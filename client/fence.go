@@ -32,6 +32,8 @@ type FencedWriter struct {
 	holdMs atomic.Uint32
 	// hasUnknownOutcome is set from the end of a batch that is given up until the writer has advanced the fence.
 	hasUnknownOutcome atomic.Bool
+	// suggestedBatchBytes is from the latest response.
+	suggestedBatchBytes atomic.Uint32
 }
 
 // NewFencedWriter advances the fence of partition and returns a writer for it.
@@ -63,16 +65,22 @@ func (w *FencedWriter) Batch(ctx context.Context, mutations []*bulkmoverpb.Mutat
 	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
 		return newCallError(err, false, nil)
 	}
-	batch := w.client.newCall(bulkmoverpb.KV_Batch_FullMethodName, kindIdentifiedWrite, w.partition, request,
-		&bulkmoverpb.WriteResponse{})
+	response := &bulkmoverpb.WriteResponse{}
+	batch := w.client.newCall(bulkmoverpb.KV_Batch_FullMethodName, kindIdentifiedWrite, w.partition, request, response)
 	batch.fenced = &fencedAttempt{writer: w}
 	err := batch.run(ctx)
-	if errors.Is(err, ErrOutcomeUnknown) {
+	if err == nil {
+		w.suggestedBatchBytes.Store(response.SuggestedBatchBytes)
+	} else if errors.Is(err, ErrOutcomeUnknown) {
 		w.hasUnknownOutcome.Store(true)
 		w.fence.CompareAndSwap(batch.fenced.fence, nil)
 	}
 	return err
 }
+
+// GetSuggestedBatchBytes returns the bytes of keys and values above which a batch delays the group's other partitions,
+// as of the latest successful Batch. It returns 0 if there is no such limit.
+func (w *FencedWriter) GetSuggestedBatchBytes() int { return int(w.suggestedBatchBytes.Load()) }
 
 // obtainFence returns the writer's fence, and first advances it if needed. Its retry timeout counts from startedAt.
 func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[]byte, error) {

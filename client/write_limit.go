@@ -15,11 +15,19 @@ const (
 	minWriteLimitTimeout = 500 * time.Millisecond
 )
 
-// attemptWithinLimit is attempt, after a write to a partition has waited for target's write limit. It sends
-// nothing, and sets isRerouted, if the partition's route or preferred node changed during that wait.
+// attemptWithinLimit is attempt, after a call to a partition has passed its throttle, and a write has waited for target's
+// write limit. It sends nothing, and sets isRerouted, if the partition's route or preferred node changed during that wait.
 func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *node) (result outcome, isRerouted bool) {
-	if !c.isWrite() || c.partition == "" {
+	if c.partition == "" {
 		return c.attempt(ctx, owner, target), false
+	}
+	if refusal, isThrottled := c.checkThrottle(target); isThrottled {
+		return refusal, false
+	}
+	if !c.isWrite() {
+		result = c.attempt(ctx, owner, target)
+		c.updateThrottle(target, result)
+		return result, false
 	}
 	reservation := target.writeLimiter.Reserve(ctx, c.partition, c.requestBytes, c.getWriteLimitTimeout())
 	if reservation == nil {
@@ -31,6 +39,7 @@ func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *nod
 	}
 	result = c.attempt(ctx, owner, target)
 	reservation.Release(result.err == nil)
+	c.updateThrottle(target, result)
 	return result, false
 }
 

@@ -1369,7 +1369,8 @@ type Load struct {
 	WriteBytesPerSecond float64                `protobuf:"fixed64,4,opt,name=write_bytes_per_second,json=writeBytesPerSecond,proto3" json:"write_bytes_per_second,omitempty"`
 	ReadP99Ms           float64                `protobuf:"fixed64,5,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
 	WriteP99Ms          float64                `protobuf:"fixed64,6,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
-	// The CPU seconds per second that the serving node used. A partition has its share by request count.
+	// The CPU seconds per second that the serving node used. A partition has its share by the measured time of its
+	// reads and writes.
 	UsedCores     float64 `protobuf:"fixed64,7,opt,name=used_cores,json=usedCores,proto3" json:"used_cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

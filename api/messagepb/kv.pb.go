@@ -951,8 +951,11 @@ type WriteResponse struct {
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// For the WriteID of a later write.
 	WritePosition uint64 `protobuf:"varint,2,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the group also serves other partitions, which a Batch with more bytes of keys and values would delay.
+	// A loader whose batches need not be atomic should divide them.
+	SuggestedBatchBytes uint32 `protobuf:"varint,180,opt,name=suggested_batch_bytes,json=suggestedBatchBytes,proto3" json:"suggested_batch_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -995,6 +998,13 @@ func (x *WriteResponse) GetVersion() uint64 {
 func (x *WriteResponse) GetWritePosition() uint64 {
 	if x != nil {
 		return x.WritePosition
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetSuggestedBatchBytes() uint32 {
+	if x != nil {
+		return x.SuggestedBatchBytes
 	}
 	return 0
 }
@@ -2011,10 +2021,11 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1b\n" +
 	"\tis_shared\x18\x03 \x01(\bR\bisShared\",\n" +
 	"\x14AdvanceFenceResponse\x12\x14\n" +
-	"\x05fence\x18\x01 \x01(\fR\x05fence\"P\n" +
+	"\x05fence\x18\x01 \x01(\fR\x05fence\"\x85\x01\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0ewrite_position\x18\x02 \x01(\x04R\rwritePosition\"\xdf\x01\n" +
+	"\x0ewrite_position\x18\x02 \x01(\x04R\rwritePosition\x123\n" +
+	"\x15suggested_batch_bytes\x18\xb4\x01 \x01(\rR\x13suggestedBatchBytes\"\xdf\x01\n" +
 	"\x15CompareAndSwapRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12%\n" +

@@ -60,7 +60,7 @@ func runImport(in *invocation) error {
 	startedAt := time.Now()
 	progress := newProgressPrinter(in.stderr)
 	pipeline := &importer{
-		writeBatch: writer.Batch,
+		writeBatch: (&batchDivider{writer: writer}).writeBatch,
 		onProgress: func(recordCount, logicalBytes uint64) {
 			progress.update("", "Imported "+describeThroughput(recordCount, logicalBytes, time.Since(startedAt)))
 		},

@@ -2,6 +2,7 @@ package multiplex
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
@@ -17,6 +18,9 @@ type Call struct {
 	stream   *clientStream
 	message  bulkmoverpb.CallBatch_Call
 	deadline time.Time // zero if there is none
+	// partitionCalls counts the call until Wait returns. isLight is true if it was under maxLightCalls at the start.
+	partitionCalls *atomic.Int32
+	isLight        bool
 
 	// The stream's mutex guards the rest. done is closed once result or err is set.
 	isSent bool
@@ -47,6 +51,7 @@ func (c *Call) WaitForAnswer(ctx context.Context, timeout time.Duration) bool {
 // Wait ends the call with its result, or when ctx ends. After ErrRequiresUnary the call had no effect.
 // Any other error is a status, which has a Refusal detail only if the node refused this call.
 func (c *Call) Wait(ctx context.Context, response proto.Message) error {
+	defer c.partitionCalls.Add(-1)
 	select {
 	case <-c.done:
 	case <-ctx.Done():

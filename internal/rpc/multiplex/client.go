@@ -3,6 +3,7 @@ package multiplex
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"iter"
 	"math"
 	"sync"
@@ -25,6 +26,11 @@ const (
 	// MaxSentCalls unanswered calls stop further messages. It is below the limit of the smallest node, so that
 	// a burst waits in the client, where it costs nothing, instead of being refused and repeated.
 	MaxSentCalls = 4096
+	// A call is light if its partition has fewer than maxLightCalls others. It passes the backlog of other partitions,
+	// and their limits on sent calls and queued bytes are higher for it by an eighth.
+	maxLightCalls = 256
+	// partitionCounterCount bounds the counters of calls. Partitions whose names collide share one.
+	partitionCounterCount = 1024
 	// With busySentCalls unanswered, messages are busyInterval apart. Each message wakes threads
 	// in three nodes, so this saves a sixth of the CPU time of a busy stream (journal/request-path.md).
 	busySentCalls = 32
@@ -79,7 +85,10 @@ func (c *Client) Start(ctx context.Context, method Method, request proto.Message
 		Method: method, Request: encoded,
 	}, done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
+	call.partitionCalls = &stream.partitionCalls[crc32.ChecksumIEEE(findPartition(encoded))%partitionCounterCount]
+	call.isLight = call.partitionCalls.Add(1) <= maxLightCalls
 	if err := stream.enqueueCall(call); err != nil {
+		call.partitionCalls.Add(-1)
 		return nil, err
 	}
 	return call, nil
@@ -114,6 +123,8 @@ type clientStream struct {
 	incoming lockfree.Queue[*Call]
 	// queuedBytes counts incoming and unsent.
 	queuedBytes atomic.Int64
+	// partitionCalls counts the calls between Start and Wait, by a hash of their partition.
+	partitionCalls [partitionCounterCount]atomic.Int32
 	// timers holds the *time.Timer values of WaitForAnswer. A global pool would share them between synctest bubbles.
 	timers sync.Pool
 
@@ -129,10 +140,13 @@ type clientStream struct {
 	// half of each message. The caller limits how many are in progress, so they would get almost no throughput if they
 	// waited behind an overloaded node's backlog of reads.
 	unsentWrites, unsentReads queue[*Call]
+	// unsentLight has the light calls that arrived while the stream was at MaxSentCalls or had a backlog.
+	unsentLight queue[*Call]
 }
 
 func (s *clientStream) enqueueCall(call *Call) error {
-	if s.queuedBytes.Load() >= maxQueuedCallBytes {
+	if queuedBytes := s.queuedBytes.Load(); queuedBytes >= maxQueuedCallBytes &&
+		(!call.isLight || queuedBytes >= maxQueuedCallBytes+maxQueuedCallBytes/8) {
 		return ErrQueueFull
 	}
 	s.queuedBytes.Add(int64(len(call.message.Request) + itemOverheadBytes))
@@ -149,7 +163,9 @@ func (s *clientStream) admitCallsLocked(calls iter.Seq[*Call]) {
 		s.lastID++
 		call.message.Id, s.pending[s.lastID] = s.lastID, call
 		unsent := &s.unsentWrites
-		if isRead(&call.message) {
+		if call.isLight && (s.sentCount >= MaxSentCalls || s.unsentWrites.byteCount+s.unsentReads.byteCount >= targetBatchBytes) {
+			unsent = &s.unsentLight
+		} else if isRead(&call.message) {
 			unsent = &s.unsentReads
 		}
 		unsent.push(call, len(call.message.Request))
@@ -229,14 +245,21 @@ func (s *clientStream) getSendIntervalLocked() time.Duration {
 }
 
 func (s *clientStream) canSendLocked() bool {
-	return len(s.unsentWrites.items)+len(s.unsentReads.items) > 0 && s.sentCount < MaxSentCalls
+	return len(s.unsentWrites.items)+len(s.unsentReads.items) > 0 && s.sentCount < MaxSentCalls ||
+		len(s.unsentLight.items) > 0 && s.sentCount < MaxSentCalls+MaxSentCalls/8
 }
 
 // popBatchLocked appends the calls of the next message to calls.
 func (s *clientStream) popBatchLocked(calls []*Call) []*Call {
-	calls, writeBytes := s.unsentWrites.popBatch(calls, targetBatchBytes/2)
-	calls, readBytes := s.unsentReads.popBatch(calls, targetBatchBytes-writeBytes)
-	s.queuedBytes.Add(-int64(writeBytes + readBytes))
+	calls, lightBytes := s.unsentLight.popBatch(calls, targetBatchBytes/2)
+	// The message ends at MaxSentCalls, which leaves the rest to light calls.
+	freeBytes := targetBatchBytes - lightBytes
+	if freeCount := MaxSentCalls - s.sentCount; freeCount < freeBytes/itemOverheadBytes {
+		freeBytes = freeCount * itemOverheadBytes
+	}
+	calls, writeBytes := s.unsentWrites.popBatch(calls, freeBytes/2)
+	calls, readBytes := s.unsentReads.popBatch(calls, freeBytes-writeBytes)
+	s.queuedBytes.Add(-int64(lightBytes + writeBytes + readBytes))
 	return calls
 }
 

@@ -3,10 +3,12 @@ package multiplex
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	// timeout outlasts the usual wait for a store to apply a write, which more workers would only contend for.
 	minSharedReads      = 4
 	sharedWorkerTimeout = 3 * time.Millisecond
+	// Delayed reads share a worker if their delays are within maxDelayDifference.
+	maxDelayDifference = time.Millisecond
 )
 
 // callGroup is consecutive calls of one message.
@@ -30,11 +34,9 @@ type callGroup struct {
 type task struct {
 	ctx   context.Context
 	group *callGroup
-	calls []*bulkmoverpb.CallBatch_Call
-}
-
-func computeCallBytes(call *bulkmoverpb.CallBatch_Call) int64 {
-	return int64(len(call.Request)+len(call.ProtoReflect().GetUnknown())) + workerBytes
+	calls []admittedCall
+	// ticket has the delay that is left before the calls start.
+	ticket fairshare.Ticket
 }
 
 func isRead(call *bulkmoverpb.CallBatch_Call) bool {
@@ -57,42 +59,52 @@ func (s *Server) startGroup(stream *serverStream, calls []*bulkmoverpb.CallBatch
 	group.runningCount.Store(int64(len(calls)))
 	stream.groups.Add(1)
 	// Tasks do not point into calls, which would keep the whole message in memory.
-	reads := make([]*bulkmoverpb.CallBatch_Call, 0, len(calls))
+	var reads, delayedReads []admittedCall
+	now := time.Now()
 	for _, call := range calls {
-		switch byteCount := computeCallBytes(call); {
-		case len(call.Request) > MaxPayloadBytes:
-			group.finishCall(call, &bulkmoverpb.ResultBatch_Result{RequiresUnary: true})
-		case s.runningBytes.Add(byteCount) > s.maxRunningBytes:
-			s.runningBytes.Add(-byteCount)
-			group.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: s.tooManyCallsStatus})
-		case isRead(call):
-			reads = append(reads, call)
+		admitted, refusal := s.admitCall(stream, call, now)
+		switch {
+		case refusal != nil:
+			group.finishCall(call, refusal)
+		case !isRead(call):
+			s.workers.Start(task{ctx: ctx, group: group, calls: []admittedCall{admitted}, ticket: admitted.ticket})
+		case admitted.ticket.Delay == 0:
+			reads = append(slices.Grow(reads, len(calls)-len(reads)), admitted)
 		default:
-			s.workers.Start(task{ctx, group, []*bulkmoverpb.CallBatch_Call{call}})
+			if len(delayedReads) > 0 && (admitted.ticket.Delay-delayedReads[0].ticket.Delay).Abs() > maxDelayDifference {
+				s.startReads(ctx, group, delayedReads)
+				delayedReads = nil
+			}
+			delayedReads = append(delayedReads, admitted)
 		}
 	}
-	if len(reads) >= minSharedReads {
-		s.workers.Start(task{ctx, group, reads})
-	} else {
-		s.startEachCall(task{ctx, group, reads})
-	}
+	s.startReads(ctx, group, reads)
+	s.startReads(ctx, group, delayedReads)
 }
 
-func (s *Server) startEachCall(all task) {
-	for index := range all.calls {
-		s.workers.Start(task{all.ctx, all.group, all.calls[index : index+1]})
+func (s *Server) startReads(ctx context.Context, group *callGroup, reads []admittedCall) {
+	if len(reads) >= minSharedReads {
+		s.workers.Start(task{ctx: ctx, group: group, calls: reads, ticket: reads[0].ticket})
+		return
+	}
+	for index := range reads {
+		s.workers.Start(task{ctx: ctx, group: group, calls: reads[index : index+1], ticket: reads[index].ticket})
 	}
 }
 
 func (s *Server) runTask(next task) {
+	if err := next.ticket.Wait(next.ctx); err != nil {
+		for _, call := range next.calls {
+			s.finishAdmittedCall(next.group, call, encodeResult(nil, err))
+		}
+		return
+	}
 	if len(next.calls) > 1 {
 		s.runReads(next)
 		return
 	}
 	call := next.calls[0]
-	result := encodeResult(s.handler.Serve(next.ctx, call.Method, call.Request))
-	s.runningBytes.Add(-computeCallBytes(call))
-	next.group.finishCall(call, result)
+	s.finishAdmittedCall(next.group, call, encodeResult(s.handler.Serve(next.ctx, call.message.Method, call.message.Request)))
 }
 
 func (s *Server) runReads(reads task) {
@@ -106,7 +118,7 @@ func (s *Server) runReads(reads task) {
 	defer shared.timer.Stop()
 	totalCount := int64(len(reads.calls))
 	for count := shared.claimedCount.Add(1); count <= totalCount; count = shared.claimedCount.Add(1) {
-		s.runTask(task{reads.ctx, reads.group, reads.calls[count-1 : count]})
+		s.runTask(task{ctx: reads.ctx, group: reads.group, calls: reads.calls[count-1 : count]})
 	}
 }
 
@@ -127,7 +139,9 @@ func (r *sharedReads) handleTimeout() {
 		r.timer.Reset(sharedWorkerTimeout)
 		return
 	}
-	r.server.startEachCall(task{r.ctx, r.group, r.calls[min(r.claimedCount.Swap(totalCount), totalCount):]})
+	for index := r.claimedCount.Swap(totalCount); index < totalCount; index++ {
+		r.server.workers.Start(task{ctx: r.ctx, group: r.group, calls: r.calls[index : index+1]})
+	}
 }
 
 func (g *callGroup) finishCall(call *bulkmoverpb.CallBatch_Call, result *bulkmoverpb.ResultBatch_Result) {

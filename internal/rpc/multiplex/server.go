@@ -15,6 +15,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/workerpool"
+	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 )
 
@@ -27,6 +28,8 @@ type Handler struct {
 	Serve func(ctx context.Context, method Method, request []byte) (proto.Message, error)
 	// PrepareReads, if set, does the waiting that several reads can share, and returns the context to serve them with.
 	PrepareReads func(ctx context.Context) context.Context
+	// Shares, if set, can delay or refuse a call before it is decoded and gets a worker.
+	Shares *fairshare.Scheduler
 	// IsCPUBound, if set, reports that reads are waiting for a CPU, so that more workers would not end them sooner.
 	IsCPUBound func() bool
 }
@@ -44,7 +47,7 @@ type Server struct {
 	maxRunningBytes, maxBacklogBytes int64
 	largeQueueLimitBytes             int
 	// The statuses of an overloaded node are encoded once, so that a refusal costs less than a call.
-	tooManyCallsStatus, tooManyResultsStatus []byte
+	tooManyCallsStatus, tooManyResultsStatus, overShareStatus []byte
 }
 
 // NewServer returns a server that passes each call to handler, within the CallBytes and ResultBytes of budget.
@@ -57,6 +60,7 @@ func NewServer(handler Handler, budget *resources.Budget) *Server {
 	s.tooManyResultsStatus = encodeStatus(bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 		"results that clients have not received are at the limit of %d bytes per stream or %d per node (%v)",
 		maxQueuedResultBytes, budget.ResultBytes, budget))
+	s.overShareStatus = encodeStatus(fairshare.ErrOverShare)
 	s.workers = workerpool.New(s.runTask)
 	return s
 }
@@ -128,6 +132,8 @@ type serverStream struct {
 	ctx    context.Context
 	// groups counts the call groups that have a call in progress.
 	groups sync.WaitGroup
+	// lastPartition is that of the latest call, which usually saves allocating its name. Only Serve's goroutine uses it.
+	lastPartition string
 
 	mutex                sync.Mutex
 	hasResults, hasSpace sync.Cond

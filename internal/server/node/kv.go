@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
@@ -25,71 +26,97 @@ type kvServer struct {
 	*node
 }
 
-// recordRequest counts a request that has ended with err. A failure counts for pacing if load can cause it.
-func (s kvServer) recordRequest(name string, signal pacing.Signal, startedAt time.Time, byteCount int, err error) {
-	switch {
-	case err == nil:
-		s.load.record(name, signal, time.Since(startedAt), byteCount)
-		s.budget.RecordRequest(signal, startedAt, false)
-	case status.Code(err) == codes.DeadlineExceeded ||
-		bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED:
-		s.budget.RecordRequest(signal, startedAt, true)
+// requestWork is what one request has used.
+type requestWork struct {
+	byteCount int
+	// slotTime is how long a read ran or waited for the disk.
+	slotTime time.Duration
+}
+
+// recordRequest counts a request that has ended with err. A failure counts for pacing if load can cause it. A partition
+// that is held to its share does not count for pacing: its latency says nothing about the harm of a move.
+func (s kvServer) recordRequest(name string, kind fairshare.Kind, startedAt time.Time, work requestWork, err error) {
+	signal := pacing.ReadLatency
+	if kind == fairshare.KindWrite {
+		signal = pacing.WriteLatency
+	}
+	var isLimited bool
+	if err == nil {
+		now := time.Now()
+		s.load.record(name, signal, now.Sub(startedAt), work.byteCount)
+		isLimited = s.shares.RecordSuccess(now, name, kind, now.Sub(startedAt), work.slotTime)
+	} else if isRefused := bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED; isRefused ||
+		status.Code(err) == codes.DeadlineExceeded {
+		isLimited = s.shares.RecordFailure(name, isRefused)
+	} else {
+		return
+	}
+	if !isLimited {
+		s.budget.RecordRequest(signal, startedAt, err != nil)
 	}
 }
 
-// readStore is a linearizable read; read returns the number of bytes that it found.
-func (s kvServer) readStore(ctx context.Context, name string, read func(*partition.Store) (int, error)) error {
-	start, byteCount := getReadStart(ctx), 0
+// readStore is a linearizable read.
+func (s kvServer) readStore(
+	ctx context.Context, name string, kind fairshare.Kind, read func(*partition.Store) (requestWork, error),
+) error {
+	start, work := getReadStart(ctx), requestWork{}
 	err := s.replica.Read(ctx, name, start.readIndex, func(store *partition.Store) (err error) {
-		byteCount, err = read(store)
+		work, err = read(store)
 		return err
 	})
-	s.recordRequest(name, pacing.ReadLatency, start.startedAt, byteCount, err)
+	s.recordRequest(name, kind, start.startedAt, work, err)
 	return err
 }
 
-func (s kvServer) readView(ctx context.Context, name string, read func(*partition.View) (int, error)) error {
-	return s.readStore(ctx, name, func(store *partition.Store) (int, error) {
-		return s.readWithinLimits(ctx, store.NewView, read)
+// viewReader returns the number of bytes that it found in view. A long one calls yield periodically.
+type viewReader func(view *partition.View, yield func()) (int, error)
+
+func (s kvServer) readView(ctx context.Context, name string, read viewReader) error {
+	return s.readStore(ctx, name, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
+		return s.readWithinLimits(ctx, name, store.NewView, read)
 	})
 }
 
-// readWithinLimits opens a view and reads it, once the node has the memory and a core for that.
+// readWithinLimits opens a view of partition name and reads it, once the node has the memory and a core for that.
 func (s kvServer) readWithinLimits(
-	ctx context.Context, newView func() (*partition.View, error), read func(*partition.View) (int, error),
-) (int, error) {
+	ctx context.Context, name string, newView func() (*partition.View, error), read viewReader,
+) (work requestWork, _ error) {
 	// A view holds a block of each level, whose size is not known in advance.
-	if err := acquireSlot(ctx, s.viewSlots); err != nil {
-		return 0, err
+	viewSlot, err := acquireSlot(ctx, s.viewSlots, name)
+	if err != nil {
+		return work, err
 	}
-	defer s.viewSlots.Release()
-	if err := acquireSlot(ctx, s.readSlots); err != nil {
-		return 0, err
+	defer viewSlot.Release()
+	slot, err := acquireSlot(ctx, s.readSlots, name)
+	if err != nil {
+		return work, err
 	}
-	defer s.readSlots.Release()
+	defer func() { work.slotTime = slot.Release() }()
 	view, err := newView()
 	if err != nil {
-		return 0, err
+		return work, err
 	}
 	defer view.Close()
-	return read(view)
+	work.byteCount, err = read(view, slot.Yield)
+	return work, err
 }
 
 func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
 	response := &bulkmoverpb.GetResponse{}
-	return response, s.readStore(ctx, request.Partition, func(store *partition.Store) (int, error) {
-		if err := acquireSlot(ctx, s.readSlots); err != nil {
-			return 0, err
+	return response, s.readStore(ctx, request.Partition, fairshare.KindGet, func(store *partition.Store) (requestWork, error) {
+		slot, err := acquireSlot(ctx, s.readSlots, request.Partition)
+		if err != nil {
+			return requestWork{}, err
 		}
-		defer s.readSlots.Release()
 		s.warming.Reads.RecordGet(request.Partition, request.Key)
 		var refusal error
-		err := store.VisitValue(request.Key, func(value []byte) {
+		err = store.VisitValue(request.Key, func(value []byte) {
 			if refusal = reserveResponse(ctx, len(value)); refusal == nil {
 				response.Value, response.Found = bytes.Clone(value), true
 			}
 		})
-		return len(request.Key) + len(response.Value), cmp.Or(err, refusal)
+		return requestWork{len(request.Key) + len(response.Value), slot.Release()}, cmp.Or(err, refusal)
 	})
 }
 
@@ -97,10 +124,10 @@ func (s kvServer) MultiGet(
 	ctx context.Context, request *bulkmoverpb.MultiGetRequest,
 ) (*bulkmoverpb.MultiGetResponse, error) {
 	response := &bulkmoverpb.MultiGetResponse{}
-	return response, s.readView(ctx, request.Partition, func(view *partition.View) (byteCount int, _ error) {
+	return response, s.readView(ctx, request.Partition, func(view *partition.View, yield func()) (byteCount int, _ error) {
 		for index, key := range request.Keys {
 			if (index+1)%multiGetStepCount == 0 {
-				s.readSlots.Yield()
+				yield()
 			}
 			s.warming.Reads.RecordGet(request.Partition, key)
 			value, found, err := view.PeekValue(key)
@@ -124,8 +151,8 @@ func (s kvServer) MultiGet(
 
 func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	response := &bulkmoverpb.ScanResponse{}
-	return response, s.readView(ctx, request.Partition, func(view *partition.View) (int, error) {
-		byteCount, err := readPage(ctx, view, request, response, s.readSlots.Yield)
+	return response, s.readView(ctx, request.Partition, func(view *partition.View, yield func()) (int, error) {
+		byteCount, err := readPage(ctx, view, request, response, yield)
 		startKey, _ := getScanBounds(request)
 		s.warming.Reads.RecordScan(request.Partition, startKey, byteCount)
 		return byteCount, err
@@ -138,7 +165,7 @@ func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (parti
 		byteCount += len(mutation.Key) + len(mutation.Value)
 	}
 	result, err := s.replica.Write(ctx, write, 0)
-	s.recordRequest(write.Partition, pacing.WriteLatency, startedAt, byteCount, err)
+	s.recordRequest(write.Partition, fairshare.KindWrite, startedAt, requestWork{byteCount: byteCount}, err)
 	return result, err
 }
 
@@ -163,6 +190,7 @@ func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) 
 	response, err := s.applyMutations(ctx, &clusterpb.Write{
 		Partition: request.Partition, Mutations: request.Mutations, Fence: request.Fence, Id: request.WriteId,
 	})
+	response.SuggestedBatchBytes = s.suggestBatchBytes(request.Partition)
 	if err == nil || request.WriteId == nil || len(bulkmoverpb.GetRefusal(err).GetCurrentFence()) == 0 {
 		return response, err
 	}
@@ -172,7 +200,8 @@ func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) 
 	if lookupError != nil || !earlier.Applied {
 		return nil, cmp.Or(lookupError, err)
 	}
-	return &bulkmoverpb.WriteResponse{Version: earlier.Version, WritePosition: earlier.Position}, nil
+	response.Version, response.WritePosition = earlier.Version, earlier.Position
+	return response, nil
 }
 
 func (s kvServer) GetWritePosition(

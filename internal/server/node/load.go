@@ -10,6 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/cputime"
 	"github.com/porchester-graph/bulkmover/internal/base/histogram"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -81,32 +82,35 @@ func (t *loadTracker) getLoads() (total *bulkmoverpb.Load, partitions map[string
 	return t.total, t.partitions
 }
 
-func (t *loadTracker) run(ctx context.Context) {
+func (t *loadTracker) run(ctx context.Context, shares *fairshare.Scheduler) {
 	startedAt, startCPUTime := time.Now(), cputime.GetProcessTime()
 	for notify.Sleep(ctx, bulkmoverpb.LoadInterval) == nil {
 		endedAt, endCPUTime := time.Now(), cputime.GetProcessTime()
-		t.endInterval(endedAt.Sub(startedAt), endCPUTime-startCPUTime)
+		t.endInterval(endedAt.Sub(startedAt), endCPUTime-startCPUTime, shares.TakeWorkTimes())
 		startedAt, startCPUTime = endedAt, endCPUTime
 	}
 }
 
-// endInterval publishes the loads of an interval of duration, in which the process used cpuTime.
-func (t *loadTracker) endInterval(duration, cpuTime time.Duration) {
+// endInterval publishes the loads of an interval of duration, in which the process used cpuTime. That is divided in
+// proportion to workTimes, since most of what is not measured, such as garbage collection, grows with them.
+func (t *loadTracker) endInterval(duration, cpuTime time.Duration, workTimes map[string]time.Duration) {
 	t.mutex.Lock()
 	ended := t.current
 	t.current = map[string]*requestCounts{}
 	t.mutex.Unlock()
 
 	var sum requestCounts
+	var totalWorkTime time.Duration
 	partitions := make(map[string]*bulkmoverpb.Load, len(ended))
 	for name, counts := range ended {
 		partitions[name] = counts.computeLoad(duration)
 		sum.merge(counts)
+		totalWorkTime += workTimes[name]
 	}
 	total := sum.computeLoad(duration)
 	total.UsedCores = float64(cpuTime) / float64(duration)
-	for _, load := range partitions {
-		load.UsedCores = total.UsedCores * getRequestRate(load) / getRequestRate(total)
+	for name, load := range partitions {
+		load.UsedCores = total.UsedCores * float64(workTimes[name]) / float64(max(totalWorkTime, 1))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -33,6 +33,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectPartitions(output)
 	c.collectStores(output)
 	c.collectSnapshots(output)
+	c.collectShares(output)
 	if c.replica.GetLeadership().IsLeader {
 		c.collectMembers(output)
 		c.collectOutgoingMoves(output)

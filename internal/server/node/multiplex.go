@@ -20,6 +20,7 @@ func (s kvServer) Multiplex(stream bulkmoverpb.KV_MultiplexServer) error {
 func (s kvServer) newMultiplexer() *multiplex.Server {
 	return multiplex.NewServer(multiplex.Handler{
 		Serve:        s.serveMultiplexedCall,
+		Shares:       s.shares,
 		PrepareReads: s.prepareReads,
 		IsCPUBound:   func() bool { return s.readSlots.HasWaiters() },
 	}, s.resources)
@@ -113,9 +114,10 @@ func serveEncodedRequest[Request, Response proto.Message](
 
 // acquireSlot queues the read that has ctx. Reads that share a worker take their slots one after another, and all of
 // them keep the position in the queue that their confirmation gave them.
-func acquireSlot(ctx context.Context, slots *readlimit.Limiter) error {
-	if confirmedAt := getReadStart(ctx).confirmedAt; !confirmedAt.IsZero() {
-		return slots.AcquireSince(ctx, confirmedAt)
+func acquireSlot(ctx context.Context, slots *readlimit.Limiter, name string) (readlimit.Slot, error) {
+	start, _ := ctx.Value(readStartKey{}).(readStart)
+	if start.confirmedAt.IsZero() {
+		return slots.Acquire(ctx, name, time.Now())
 	}
-	return slots.Acquire(ctx)
+	return slots.Acquire(ctx, name, start.confirmedAt)
 }

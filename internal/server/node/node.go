@@ -15,6 +15,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
+	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
 	"github.com/porchester-graph/bulkmover/internal/server/readlimit"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
@@ -56,6 +57,7 @@ type node struct {
 	// viewSlots bounds the memory of Scan and MultiGet calls, and readSlots the CPU use of all reads. A call that
 	// needs both takes viewSlots first.
 	viewSlots, readSlots *readlimit.Limiter
+	shares               *fairshare.Scheduler
 	snapshots            *snapshots.Registry
 	// beginShutdown starts the shutdownTimeout.
 	beginShutdown context.CancelCauseFunc
@@ -143,6 +145,7 @@ func runOnce(
 		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
 	}
 	n.warming = newCacheWarming(resourceBudget, n.pool)
+	n.shares = fairshare.New(n.load.coreCount, n.takeWriteTime)
 	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()
 	defer n.pool.Close()
@@ -174,7 +177,7 @@ func runOnce(
 		CompactionPacer: n.budget.NewCompactionPacer(),
 	})
 	defer n.engine.Close()
-	n.viewSlots = readlimit.New(resourceBudget.ReadCount, func() int { return 0 })
+	n.viewSlots = readlimit.New(resourceBudget.ReadCount-1, func() int { return 0 }) // The limiter adds a spare.
 	n.readSlots = readlimit.New(countReadSlots(), n.engine.CountBlockReads)
 	marker, err := syncmarker.Open(config.DataDirectory, config.ClusterID, config.ID)
 	if err != nil {

@@ -46,7 +46,7 @@ func (n *node) registerPeerServices(server *grpc.Server) {
 func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
 	server := transport.NewClientServer(config, grpc.WaitForHandlers(true),
 		grpc.ChainUnaryInterceptor(n.interceptAcceptRestore, (&snapshotRouter{node: n}).routeSnapshotCall,
-			n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
+			n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept, n.admitUnaryCall))
 	// Reads and writes have a limiter of their own, so that an overloaded node still answers its operator.
 	n.dataLimiter = transport.NewCallLimiter(server, n.resources)
 	controlLimiter := transport.NewControlLimiter(server, n.resources)
@@ -93,7 +93,7 @@ func (n *node) serve(
 	defer background.Wait()
 	background.Go(func() { n.bulk.Serve(bulkListener) })
 	background.Go(func() { n.budget.Run(ctx) })
-	background.Go(func() { n.load.run(ctx) })
+	background.Go(func() { n.load.run(ctx, n.shares) })
 	background.Go(func() { n.storeActiveVersion(ctx) })
 	background.Go(func() { n.runSnapshotLimits(ctx) })
 	background.Go(func() { n.warnOfChangedAddress(ctx) })

@@ -8,9 +8,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 	"github.com/porchester-graph/bulkmover/internal/server/snapshots"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
-	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 // The calls that name a snapshot reach these handlers only at the node that holds it; see routeSnapshotCall.
@@ -31,15 +31,15 @@ func (s kvServer) OpenSnapshot(
 			lease.Snapshot.Close()
 		}
 	}()
-	err = s.readStore(ctx, request.Partition, func(store *partition.Store) (_ int, err error) {
-		if err := acquireSlot(ctx, s.readSlots); err != nil {
-			return 0, err
+	err = s.readStore(ctx, request.Partition, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
+		slot, err := acquireSlot(ctx, s.readSlots, request.Partition)
+		if err != nil {
+			return requestWork{}, err
 		}
-		defer s.readSlots.Release()
 		if lease.Validity, err = s.replica.GetMoves().GetReadPeriod(request.Partition, store); err == nil {
 			lease.Snapshot, err = store.NewSnapshot()
 		}
-		return 0, err
+		return requestWork{slotTime: slot.Release()}, err
 	})
 	if err != nil {
 		return nil, err
@@ -60,14 +60,14 @@ func (s kvServer) readSnapshot(ctx context.Context, name string, encodedToken []
 }
 
 func (s kvServer) ScanSnapshot(ctx context.Context, request *bulkmoverpb.ScanSnapshotRequest) (*bulkmoverpb.ScanResponse, error) {
-	response, name, startedAt, byteCount := &bulkmoverpb.ScanResponse{}, request.Scan.Partition, time.Now(), 0
+	response, name, startedAt, work := &bulkmoverpb.ScanResponse{}, request.Scan.Partition, time.Now(), requestWork{}
 	err := s.readSnapshot(ctx, name, request.SnapshotToken, func(snapshot *partition.Snapshot) (err error) {
-		byteCount, err = s.readWithinLimits(ctx, snapshot.NewView, func(view *partition.View) (int, error) {
-			return readPage(ctx, view, request.Scan, response, s.readSlots.Yield)
+		work, err = s.readWithinLimits(ctx, name, snapshot.NewView, func(view *partition.View, yield func()) (int, error) {
+			return readPage(ctx, view, request.Scan, response, yield)
 		})
 		return err
 	})
-	s.recordRequest(name, pacing.ReadLatency, startedAt, byteCount, err)
+	s.recordRequest(name, fairshare.KindScan, startedAt, work, err)
 	return response, err
 }
 

@@ -17,6 +17,8 @@ import (
 
 const slotCount, readDuration = 2, time.Millisecond
 
+const testPartition = "hot"
+
 func countNoDiskReads() int { return 0 }
 
 // outcome is the time that one read waited, and whether it was refused.
@@ -27,13 +29,17 @@ type outcome struct {
 
 // sendReads starts readCount reads, one in each interval, and waits for them. It needs the clock of synctest.
 func sendReads(t *testing.T, limiter *Limiter, readCount int, interval time.Duration) []outcome {
+	return sendPartitionReads(t, limiter, testPartition, readCount, interval, readDuration)
+}
+
+func sendPartitionReads(t *testing.T, limiter *Limiter, partition string, readCount int, interval, duration time.Duration) []outcome {
 	outcomes := make([]outcome, readCount)
 	var reads sync.WaitGroup
 	var runningCount atomic.Int64
 	for index := range outcomes {
 		reads.Go(func() {
 			startedAt := time.Now()
-			err := limiter.Acquire(t.Context())
+			slot, err := limiter.Acquire(t.Context(), partition, startedAt)
 			outcomes[index] = outcome{time.Since(startedAt), err != nil}
 			if err != nil {
 				if bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_OVERLOADED {
@@ -44,9 +50,9 @@ func sendReads(t *testing.T, limiter *Limiter, readCount int, interval time.Dura
 			if count := runningCount.Add(1); count > slotCount {
 				t.Errorf("%d reads run at once; expected at most %d", count, slotCount)
 			}
-			time.Sleep(readDuration)
+			time.Sleep(duration)
 			runningCount.Add(-1)
-			limiter.Release()
+			slot.Release()
 		})
 		time.Sleep(interval)
 	}
@@ -95,17 +101,19 @@ func TestReadsThatWaitForTheDiskTakeNoSlot(t *testing.T) {
 		limiter := New(slotCount, func() int { return diskReadCount })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
+		var slot Slot
+		var err error
 		for range slotCount + diskReadCount {
-			if err := limiter.Acquire(ctx); err != nil {
+			if slot, err = limiter.Acquire(ctx, testPartition, time.Now()); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if err := limiter.Acquire(ctx); status.Code(err) != codes.DeadlineExceeded {
+		if _, err := limiter.Acquire(ctx, testPartition, time.Now()); status.Code(err) != codes.DeadlineExceeded {
 			t.Fatalf("a read over the limit got %v; expected DeadlineExceeded", err)
 		}
 		// The cancelled read must not take the slot.
-		limiter.Release()
-		if err := limiter.Acquire(t.Context()); err != nil {
+		slot.Release()
+		if _, err := limiter.Acquire(t.Context(), testPartition, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -116,14 +124,15 @@ func TestLongReadsThatYieldDelayNoOther(t *testing.T) {
 		limiter := New(slotCount, countNoDiskReads)
 		var scans sync.WaitGroup
 		for range slotCount {
-			if err := limiter.Acquire(t.Context()); err != nil {
+			slot, err := limiter.Acquire(t.Context(), testPartition, time.Now())
+			if err != nil {
 				t.Fatal(err)
 			}
 			scans.Go(func() {
-				defer limiter.Release()
+				defer slot.Release()
 				for range 2000 {
 					time.Sleep(readDuration)
-					limiter.Yield()
+					slot.Yield()
 				}
 			})
 		}
@@ -139,16 +148,17 @@ func TestLongReadsThatYieldDelayNoOther(t *testing.T) {
 func TestEarlierArrivalRunsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := New(1, countNoDiskReads)
-		if err := limiter.Acquire(t.Context()); err != nil || limiter.HasWaiters() {
+		first, err := limiter.Acquire(t.Context(), testPartition, time.Now())
+		if err != nil || limiter.HasWaiters() {
 			t.Fatalf("the first read got %v, or counts as waiting", err)
 		}
 		var ages []time.Duration
 		var reads sync.WaitGroup
 		for _, age := range []time.Duration{1, 3, 2} {
 			reads.Go(func() {
-				if limiter.AcquireSince(t.Context(), time.Now().Add(-age)) == nil {
+				if slot, err := limiter.Acquire(t.Context(), testPartition, time.Now().Add(-age)); err == nil {
 					ages = append(ages, age)
-					limiter.Release()
+					slot.Release()
 				}
 			})
 			synctest.Wait()
@@ -156,7 +166,7 @@ func TestEarlierArrivalRunsFirst(t *testing.T) {
 		if !limiter.HasWaiters() {
 			t.Error("the limiter reports no waiters while three reads wait")
 		}
-		limiter.Release()
+		first.Release()
 		reads.Wait()
 		if expected := []time.Duration{3, 2, 1}; !slices.Equal(ages, expected) {
 			t.Errorf("the reads ran in the order of ages %v; expected %v", ages, expected)

@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -28,6 +29,7 @@ func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
 	if len(writes) == 0 {
 		return nil, nil
 	}
+	defer s.writeRate.addWorkSince(time.Now())
 	results := make([]WriteResult, len(writes))
 	err := s.runMutation(func(state *clusterpb.StoreState) error {
 		writer, err := s.newRecordWriter(state, writes)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,6 +27,7 @@ func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) er
 		return err
 	}
 	defer s.writeCheckWorkers.Release(int64(workerCount))
+	defer s.writeRate.addWorkSince(time.Now())
 	if err := s.acquire(); err != nil {
 		return err
 	}

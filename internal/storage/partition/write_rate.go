@@ -3,6 +3,7 @@ package partition
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ type writeRate struct {
 	// bytesPerSecond is the average at updatedAt.
 	bytesPerSecond float64
 	updatedAt      time.Time
+	// workTime is the time.Duration of checking and applying writes since the last TakeWriteTime.
+	workTime atomic.Int64
 }
 
 // addBytes counts byteCount as written now, and returns the average.
@@ -28,3 +31,8 @@ func (r *writeRate) addBytes(byteCount int) float64 {
 
 // GetWriteRate returns the recent bytes per second of the keys and values in writes and change batches.
 func (s *Store) GetWriteRate() uint64 { return uint64(s.writeRate.addBytes(0)) }
+
+func (r *writeRate) addWorkSince(startedAt time.Time) { r.workTime.Add(int64(time.Since(startedAt))) }
+
+// TakeWriteTime returns the time that the store has spent checking and applying writes since the previous call.
+func (s *Store) TakeWriteTime() time.Duration { return time.Duration(s.writeRate.workTime.Swap(0)) }

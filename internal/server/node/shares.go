@@ -1,0 +1,93 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
+
+// sharedBatchBytes is the suggested size of a batch beside other partitions. Its shortest records take about 1 ms.
+const sharedBatchBytes = 16 << 10
+
+// classifyRequest returns an empty name for a request that uses no share.
+func classifyRequest(request any) (name string, kind fairshare.Kind) {
+	switch request := request.(type) {
+	case *bulkmoverpb.GetRequest:
+		return request.Partition, fairshare.KindGet
+	case *bulkmoverpb.ScanSnapshotRequest:
+		return request.Scan.GetPartition(), fairshare.KindScan
+	case *bulkmoverpb.MultiGetRequest, *bulkmoverpb.ScanRequest, *bulkmoverpb.OpenSnapshotRequest:
+		kind = fairshare.KindScan
+	case *bulkmoverpb.PutRequest, *bulkmoverpb.DeleteRequest, *bulkmoverpb.CompareAndSwapRequest, *bulkmoverpb.BatchRequest:
+		kind = fairshare.KindWrite
+	default:
+		return "", 0
+	}
+	return request.(interface{ GetPartition() string }).GetPartition(), kind
+}
+
+// admitUnaryCall is an interceptor that keeps a call within its partition's share, as the multiplexer does for its calls.
+func (n *node) admitUnaryCall(
+	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
+	name, kind := classifyRequest(request)
+	if name == "" {
+		return handler(ctx, request)
+	}
+	ticket, isAdmitted := n.shares.Admit(time.Now(), name, kind, proto.Size(request.(proto.Message)))
+	if !isAdmitted {
+		return nil, fairshare.ErrOverShare
+	}
+	defer ticket.Finish()
+	if err := ticket.Wait(ctx); err != nil {
+		return nil, err
+	}
+	return handler(ctx, request)
+}
+
+// suggestBatchBytes returns the suggested_batch_bytes of a response to a Batch for partition name.
+func (n *node) suggestBatchBytes(name string) uint32 {
+	if n.shares.HasInteractiveNeighbor(name) {
+		return sharedBatchBytes
+	}
+	return 0
+}
+
+// takeWriteTime returns the time that the store of partition name has spent on writes since the previous call.
+func (n *node) takeWriteTime(name string) time.Duration {
+	var local *move.StoreReplica
+	n.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		if owned, err := current.ResolveRead(name); err == nil {
+			local = n.replica.GetMoves().GetCopy(owned.StoreID)
+		}
+	})
+	if store := partition.GetUsable(local); store != nil {
+		return store.TakeWriteTime()
+	}
+	return 0
+}
+
+// collectShares names the partitions with a limit first, and then those with the most refusals.
+func (c stateCollector) collectShares(w sampleWriter) {
+	statuses := slices.DeleteFunc(c.shares.ListStatuses(),
+		func(share fairshare.Status) bool { return share.Limit == 0 && share.RefusalCount == 0 })
+	slices.SortFunc(statuses, func(a, b fairshare.Status) int {
+		return cmp.Or(cmp.Compare(b.Limit, a.Limit), cmp.Compare(b.RefusalCount, a.RefusalCount))
+	})
+	for _, share := range statuses[:min(len(statuses), maxPartitionSeries)] {
+		w.add("partition_overload_refusals_total", "The partition's calls that the node has refused as overloaded.",
+			float64(share.RefusalCount), "partition", share.Partition)
+		w.add("partition_share_limit_cores", "The seconds of work per second that the partition may use; 0 is no limit.",
+			share.Limit, "partition", share.Partition)
+	}
+}
