@@ -66,9 +66,11 @@ func (s *share) updateBaselines(elapsed time.Duration, load nodeLoad) {
 		return
 	}
 	isNormal := period.overloadDuration < period.duration/2
+	// A period is long if the whole node was idle.
+	repeatCount := min(int(period.duration/periodDuration), periodCount)
 	for kind := range s.kinds {
 		b := &s.kinds[kind].baseline
-		if isNormal {
+		for index := 0; isNormal && index < repeatCount; index++ {
 			b.unitRates.addValue(b.periodUnits / period.duration.Seconds())
 		}
 		b.periodUnits = 0

@@ -191,7 +191,8 @@ func (s *Scheduler) update(now time.Time) {
 		idleTime := now.Sub(found.servedAt)
 		if idleTime > shareIdleTimeout {
 			s.shares.Delete(name)
-		} else if idleTime <= activeDuration || found.limit > 0 {
+		} else if idleTime <= (periodCount+1)*periodDuration || found.limit > 0 {
+			// An idle partition is measured until its normal usage is 0.
 			shares, observations = append(shares, found), append(observations, found.endInterval(now, elapsed, writeTime))
 		}
 		isInteractive := now.Sub(found.interactiveAt) <= activeDuration
