@@ -44,5 +44,7 @@ The two long packages now start before the lint, with six tests at a time, and t
 The second run, also beside other work, took **593 s** in all. The README's command took 530 s, and the write gap's step 19 s. `pacing` fell to 297 s under `-race`, but `partition`
 stayed at 520 s, so its serial tests set that time. One subtest of `TestTheNextLeaderOfAPartitionHasAWarmCache` failed in that run. On two cores the README's command took 31 minutes.
 
-tmpfs exposed one bug. A full follower deletes a dropped store, and a repair creates it again at once, every second. `TestFullFollowerDeletesADroppedPartition` passed only
-when a poll fell between the two, which took 33, 34, 57 and over 90 s on tmpfs.
+That subtest also failed 2 of 14 runs on the disk and 2 of 14 on tmpfs, beside few other tests, so neither the load nor tmpfs is its cause.
+
+The list of the slowest tests exposed one bug. A full follower deletes a dropped store, and a repair creates it again at once, every second. `TestFullFollowerDeletesADroppedPartition` passed only
+when a poll fell between the two, which took 33, 34, 57 and over 90 s on tmpfs, and 14 and 28 s on the disk.
