@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/porchester-graph/bulkmover/internal/rpc/workerpool"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -65,6 +66,8 @@ type Engine struct {
 	// writeIterators has a unit for each iterator that reads previous records for writes. An iterator holds a block of
 	// each level, which can be as large as a value. Writes never wait for a unit: without one they use point reads.
 	writeIterators *semaphore.Weighted
+	// writeCheckers runs the point reads of CheckWriteInputs.
+	writeCheckers *workerpool.Pool[func()]
 	// storeSlots has a unit for each store that is open or opening. Pebble panics if it runs out of descriptors.
 	storeSlots    *semaphore.Weighted
 	storeLimit    int
@@ -118,6 +121,7 @@ func NewEngine(config EngineConfig) *Engine {
 		descriptors:    &descriptorPool{limit: cmp.Or(config.OpenTableCount, defaultOpenTableCount)},
 		blockReads:     newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
 		writeIterators: semaphore.NewWeighted(int64(cmp.Or(config.ReadCount, defaultReadCount)+1) / 2),
+		writeCheckers:  workerpool.New(func(read func()) { read() }),
 		storeSlots:     semaphore.NewWeighted(int64(cmp.Or(config.StoreCount, math.MaxInt))),
 		storeLimit:     config.StoreCount,
 		compactions: newCompactionLimiter(min(max(coreCount/2, 2), 8,
@@ -198,6 +202,7 @@ func (e *Engine) Close() {
 	}
 	e.stopWorkers()
 	e.workers.Wait()
+	defer e.writeCheckers.Close()
 	e.fileCache.Unref()
 	e.blockCache.Unref()
 	e.recordCache.close()

@@ -51,23 +51,36 @@ func (l *loadFilter) selectFilter(key []byte) *keyFilter {
 
 // listCandidates returns those of records that the store may have.
 func (l *loadFilter) listCandidates(records []trackedRecord) []*trackedRecord {
+	candidates := make([]*trackedRecord, 0, len(records))
+	l.visitCandidates(len(records), func(index int) []byte { return records[index].key },
+		func(index int) { candidates = append(candidates, &records[index]) })
+	return candidates
+}
+
+// listCandidateKeys returns those of keys that the store may have.
+func (l *loadFilter) listCandidateKeys(keys [][]byte) (candidates [][]byte) {
+	l.visitCandidates(len(keys), func(index int) []byte { return keys[index] },
+		func(index int) { candidates = append(candidates, keys[index]) })
+	return candidates
+}
+
+// visitCandidates passes to visit the index of each of keyCount keys that the store may have.
+func (l *loadFilter) visitCandidates(keyCount int, getKey func(index int) []byte, visit func(index int)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	candidates := make([]*trackedRecord, 0, len(records))
-	for len(records) > 0 {
-		var buffer [probeBufferLength]filterProbe
-		probes := buffer[:min(len(records), len(buffer))]
-		for index := range probes {
-			probes[index] = l.selectFilter(records[index].key).newProbe(records[index].key)
+	var buffer [probeBufferLength]filterProbe
+	for start := 0; start < keyCount; start += len(buffer) {
+		probes := buffer[:min(keyCount-start, len(buffer))]
+		for offset := range probes {
+			key := getKey(start + offset)
+			probes[offset] = l.selectFilter(key).newProbe(key)
 		}
-		for index, probe := range probes {
+		for offset, probe := range probes {
 			if !probe.isAbsent() {
-				candidates = append(candidates, &records[index])
+				visit(start + offset)
 			}
 		}
-		records = records[len(probes):]
 	}
-	return candidates
 }
 
 // addKeys adds the data keys of a batch. It must follow the commit, so that a key is either below the cursor now or

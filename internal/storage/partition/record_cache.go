@@ -141,6 +141,19 @@ func (r *cachedRecords) visitValue(
 	return err
 }
 
+// hasEntry reports whether visitValue would not read the database.
+func (r *cachedRecords) hasEntry(dataKey []byte) bool {
+	namespace := r.namespace.Load()
+	if namespace == 0 {
+		return false
+	}
+	buffers := recordBufferPool.Get().(*recordBuffers)
+	defer recordBufferPool.Put(buffers)
+	buffers.setKey(r.cache, namespace, dataKey)
+	buffers.entry = r.cache.entries.Get(buffers.entry[:0], buffers.key)
+	return len(buffers.entry) > 0
+}
+
 // commitBatch commits batch, whose only operations on data keys are Set and Delete. Only the mutator may call it.
 func (r *cachedRecords) commitBatch(batch *pebble.Batch) error {
 	namespace := r.namespace.Load()

@@ -36,6 +36,12 @@ type cachedResults struct {
 	epoch, previousFrom, currentFrom, through uint64
 }
 
+func (c *resultCache) getCachedFrom(part *cachedResults, end uint64) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getCachedFromLocked(part, end)
+}
+
 // getCachedFromLocked returns a position after which the cache holds every result of a store whose table ends at end.
 func (c *resultCache) getCachedFromLocked(part *cachedResults, end uint64) uint64 {
 	switch {

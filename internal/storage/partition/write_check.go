@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +12,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/digest"
-	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // A committed write must apply before any later one, and it needs the previous record of each of its keys. If no replica
@@ -64,10 +64,27 @@ func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) er
 // readKeys reads the records of keys, and discards them.
 func (s *Store) readKeys(keys [][]byte, workerCount int) error {
 	if workerCount > 1 {
-		records, _ := mergeEqualKeys(keys)
-		_, err := s.readRecordsInParallel(s.loadFilter.listCandidates(records), workerCount)
+		// The filter excludes nearly every key of a load, so those are not sorted.
+		records, _ := mergeEqualKeys(s.loadFilter.listCandidateKeys(keys))
+		candidates := make([]*trackedRecord, len(records))
+		for index := range records {
+			candidates[index] = &records[index]
+		}
+		_, err := s.readRecordsInParallel(candidates, workerCount)
 		return err
 	}
+	firstUncached := slices.IndexFunc(keys, func(key []byte) bool { return !s.records.hasEntry(encodeDataKey(key)) })
+	if firstUncached < 0 {
+		return nil
+	}
+	// A write keeps its goroutine until it has applied, so a busy node starts many. Growing the stack of each for Pebble
+	// would cost as much as the read.
+	result := make(chan error, 1)
+	s.engine.writeCheckers.Start(func() { result <- s.visitKeys(keys[firstUncached:]) })
+	return <-result
+}
+
+func (s *Store) visitKeys(keys [][]byte) error {
 	for _, key := range keys {
 		if err := s.VisitValue(key, func([]byte) {}); err != nil {
 			return err
@@ -82,7 +99,7 @@ func (s *Store) checkStoredResults(id *bulkmoverpb.WriteID) error {
 	if id == nil || id.Position < table.GetFloor() || id.Position >= table.GetEnd() {
 		return nil
 	}
-	_, _, cachedFrom := s.engine.results.findResult(&s.cachedResults, table.GetEnd(), storemachine.NewWriteID(id))
+	cachedFrom := s.engine.results.getCachedFrom(&s.cachedResults, table.GetEnd())
 	if id.Position >= cachedFrom {
 		return nil
 	}
