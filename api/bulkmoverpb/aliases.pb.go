@@ -54,6 +54,7 @@ type GroupStatus = messagepb.GroupStatus
 type GroupInventory = messagepb.GroupInventory
 type GroupRegistry = messagepb.GroupRegistry
 type NodeStatus = messagepb.NodeStatus
+type ProcessUsage = messagepb.ProcessUsage
 type ScrubStatus = messagepb.ScrubStatus
 type Load = messagepb.Load
 type Partition = messagepb.Partition

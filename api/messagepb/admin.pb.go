@@ -1027,7 +1027,9 @@ type NodeStatus struct {
 	// Whether the node is a voter that could serve every partition that its group owns, as /readyz reports.
 	Ready bool `protobuf:"varint,40,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The version of the node's binary.
-	Version       string `protobuf:"bytes,41,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,41,opt,name=version,proto3" json:"version,omitempty"`
+	// Absent if the node's system has no /proc.
+	Usage         *ProcessUsage `protobuf:"bytes,160,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1281,100 @@ func (x *NodeStatus) GetVersion() string {
 	return ""
 }
 
+func (x *NodeStatus) GetUsage() *ProcessUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// ProcessUsage is the kernel's account of a node's process, and of its machine.
+type ProcessUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ResidentBytes uint64                 `protobuf:"varint,1,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
+	// Totals since the process started.
+	CpuSeconds       float64 `protobuf:"fixed64,2,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	DiskReadBytes    uint64  `protobuf:"varint,3,opt,name=disk_read_bytes,json=diskReadBytes,proto3" json:"disk_read_bytes,omitempty"`
+	DiskWrittenBytes uint64  `protobuf:"varint,4,opt,name=disk_written_bytes,json=diskWrittenBytes,proto3" json:"disk_written_bytes,omitempty"`
+	// The time of all cores since the machine started, and the part of it that a hypervisor withheld.
+	MachineSeconds      float64 `protobuf:"fixed64,5,opt,name=machine_seconds,json=machineSeconds,proto3" json:"machine_seconds,omitempty"`
+	MachineStealSeconds float64 `protobuf:"fixed64,6,opt,name=machine_steal_seconds,json=machineStealSeconds,proto3" json:"machine_steal_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ProcessUsage) Reset() {
+	*x = ProcessUsage{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessUsage) ProtoMessage() {}
+
+func (x *ProcessUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessUsage.ProtoReflect.Descriptor instead.
+func (*ProcessUsage) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProcessUsage) GetResidentBytes() uint64 {
+	if x != nil {
+		return x.ResidentBytes
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetCpuSeconds() float64 {
+	if x != nil {
+		return x.CpuSeconds
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetDiskReadBytes() uint64 {
+	if x != nil {
+		return x.DiskReadBytes
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetDiskWrittenBytes() uint64 {
+	if x != nil {
+		return x.DiskWrittenBytes
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetMachineSeconds() float64 {
+	if x != nil {
+		return x.MachineSeconds
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetMachineStealSeconds() float64 {
+	if x != nil {
+		return x.MachineStealSeconds
+	}
+	return 0
+}
+
 // ScrubStatus describes how a node checks its stored files against their checksums.
 type ScrubStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1298,7 +1394,7 @@ type ScrubStatus struct {
 
 func (x *ScrubStatus) Reset() {
 	*x = ScrubStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1406,7 @@ func (x *ScrubStatus) String() string {
 func (*ScrubStatus) ProtoMessage() {}
 
 func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1419,7 @@ func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
 func (*ScrubStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScrubStatus) GetReadBackPendingBytes() uint64 {
@@ -1378,7 +1474,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1486,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1499,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Load) GetReadsPerSecond() float64 {
@@ -1479,7 +1575,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1587,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1600,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Partition) GetName() string {
@@ -1596,7 +1692,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1704,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1717,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreatePartitionRequest) GetName() string {
@@ -1656,7 +1752,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1764,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1777,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionRequest) GetName() string {
@@ -1711,7 +1807,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1819,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1832,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListPartitionsRequest) GetAllowUnavailable() bool {
@@ -1770,7 +1866,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1878,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1891,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*Partition {
@@ -1820,7 +1916,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1928,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1941,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Verification) GetName() string {
@@ -1899,7 +1995,7 @@ type MoveOptions struct {
 
 func (x *MoveOptions) Reset() {
 	*x = MoveOptions{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2007,7 @@ func (x *MoveOptions) String() string {
 func (*MoveOptions) ProtoMessage() {}
 
 func (x *MoveOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2020,7 @@ func (x *MoveOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOptions.ProtoReflect.Descriptor instead.
 func (*MoveOptions) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveOptions) GetPaused() bool {
@@ -1994,7 +2090,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2102,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2115,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveProgress) GetState() MoveState {
@@ -2183,7 +2279,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2291,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2304,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Move) GetId() uint64 {
@@ -2383,7 +2479,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2491,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2504,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StartMoveRequest) GetPartition() string {
@@ -2490,7 +2586,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2598,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2611,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveRequest) GetId() uint64 {
@@ -2535,7 +2631,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2643,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2656,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListMovesRequest) GetMaxEndedCount() uint32 {
@@ -2580,7 +2676,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2688,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2701,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -2634,7 +2730,7 @@ type UpdateMoveRequest struct {
 
 func (x *UpdateMoveRequest) Reset() {
 	*x = UpdateMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2742,7 @@ func (x *UpdateMoveRequest) String() string {
 func (*UpdateMoveRequest) ProtoMessage() {}
 
 func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2755,7 @@ func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMoveRequest.ProtoReflect.Descriptor instead.
 func (*UpdateMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateMoveRequest) GetId() uint64 {
@@ -2721,7 +2817,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2829,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2842,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeAddress) GetId() uint64 {
@@ -2773,7 +2869,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2881,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2894,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddGroupRequest) GetId() uint64 {
@@ -2827,7 +2923,7 @@ type DiscardCopyRequest struct {
 
 func (x *DiscardCopyRequest) Reset() {
 	*x = DiscardCopyRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2935,7 @@ func (x *DiscardCopyRequest) String() string {
 func (*DiscardCopyRequest) ProtoMessage() {}
 
 func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2948,7 @@ func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyRequest.ProtoReflect.Descriptor instead.
 func (*DiscardCopyRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DiscardCopyRequest) GetName() string {
@@ -2888,7 +2984,7 @@ type SetGroupDrainingRequest struct {
 
 func (x *SetGroupDrainingRequest) Reset() {
 	*x = SetGroupDrainingRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2996,7 @@ func (x *SetGroupDrainingRequest) String() string {
 func (*SetGroupDrainingRequest) ProtoMessage() {}
 
 func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3009,7 @@ func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetGroupDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetGroupDrainingRequest) GetGroup() uint64 {
@@ -2953,7 +3049,7 @@ type AcceptRestoreRequest struct {
 
 func (x *AcceptRestoreRequest) Reset() {
 	*x = AcceptRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3061,7 @@ func (x *AcceptRestoreRequest) String() string {
 func (*AcceptRestoreRequest) ProtoMessage() {}
 
 func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3074,7 @@ func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AcceptRestoreRequest) GetGroup() uint64 {
@@ -3020,7 +3116,7 @@ type RebuildGroupRequest struct {
 
 func (x *RebuildGroupRequest) Reset() {
 	*x = RebuildGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3128,7 @@ func (x *RebuildGroupRequest) String() string {
 func (*RebuildGroupRequest) ProtoMessage() {}
 
 func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3141,7 @@ func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildGroupRequest.ProtoReflect.Descriptor instead.
 func (*RebuildGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RebuildGroupRequest) GetGroup() uint64 {
@@ -3075,7 +3171,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3183,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3196,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -3141,7 +3237,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3249,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3262,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -3217,7 +3313,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3325,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3338,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -3281,7 +3377,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3389,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3402,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{38}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -3348,7 +3444,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3456,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3495,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3507,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3544,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3556,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3569,7 @@ func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification_Replica.ProtoReflect.Descriptor instead.
 func (*Verification_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Verification_Replica) GetNodeId() uint64 {
@@ -3518,7 +3614,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3626,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3639,7 @@ func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress_Replica.ProtoReflect.Descriptor instead.
 func (*MoveProgress_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *MoveProgress_Replica) GetNodeId() uint64 {
@@ -3662,7 +3758,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12:\n" +
 	"\x05value\x18\x02 \x01(\v2$.bulkmover.v1.GroupRegistry.NodeListR\x05value:\x028\x01\x1a;\n" +
 	"\bNodeList\x12/\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xff\b\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xb2\t\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -3700,7 +3796,16 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vslow_reason\x18\x1f \x01(\tR\n" +
 	"slowReason\x12\x14\n" +
 	"\x05ready\x18( \x01(\bR\x05ready\x12\x18\n" +
-	"\aversion\x18) \x01(\tR\aversion\"\xfc\x01\n" +
+	"\aversion\x18) \x01(\tR\aversion\x121\n" +
+	"\x05usage\x18\xa0\x01 \x01(\v2\x1a.bulkmover.v1.ProcessUsageR\x05usage\"\x89\x02\n" +
+	"\fProcessUsage\x12%\n" +
+	"\x0eresident_bytes\x18\x01 \x01(\x04R\rresidentBytes\x12\x1f\n" +
+	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
+	"cpuSeconds\x12&\n" +
+	"\x0fdisk_read_bytes\x18\x03 \x01(\x04R\rdiskReadBytes\x12,\n" +
+	"\x12disk_written_bytes\x18\x04 \x01(\x04R\x10diskWrittenBytes\x12'\n" +
+	"\x0fmachine_seconds\x18\x05 \x01(\x01R\x0emachineSeconds\x122\n" +
+	"\x15machine_steal_seconds\x18\x06 \x01(\x01R\x13machineStealSeconds\"\xfc\x01\n" +
 	"\vScrubStatus\x125\n" +
 	"\x17read_back_pending_bytes\x18\x01 \x01(\x04R\x14readBackPendingBytes\x12#\n" +
 	"\rchecked_bytes\x18\x02 \x01(\x04R\fcheckedBytes\x12/\n" +
@@ -3946,7 +4051,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                         // 1: bulkmover.v1.Empty
@@ -3962,123 +4067,125 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*GroupInventory)(nil),                // 11: bulkmover.v1.GroupInventory
 	(*GroupRegistry)(nil),                 // 12: bulkmover.v1.GroupRegistry
 	(*NodeStatus)(nil),                    // 13: bulkmover.v1.NodeStatus
-	(*ScrubStatus)(nil),                   // 14: bulkmover.v1.ScrubStatus
-	(*Load)(nil),                          // 15: bulkmover.v1.Load
-	(*Partition)(nil),                     // 16: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil),        // 17: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),              // 18: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),         // 19: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),        // 20: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),                  // 21: bulkmover.v1.Verification
-	(*MoveOptions)(nil),                   // 22: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),                  // 23: bulkmover.v1.MoveProgress
-	(*Move)(nil),                          // 24: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),              // 25: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),                   // 26: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),              // 27: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),             // 28: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),             // 29: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),                   // 30: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),               // 31: bulkmover.v1.AddGroupRequest
-	(*DiscardCopyRequest)(nil),            // 32: bulkmover.v1.DiscardCopyRequest
-	(*SetGroupDrainingRequest)(nil),       // 33: bulkmover.v1.SetGroupDrainingRequest
-	(*AcceptRestoreRequest)(nil),          // 34: bulkmover.v1.AcceptRestoreRequest
-	(*RebuildGroupRequest)(nil),           // 35: bulkmover.v1.RebuildGroupRequest
-	(*RemoveGroupRequest)(nil),            // 36: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),            // 37: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),             // 38: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),         // 39: bulkmover.v1.TransferLeaderRequest
-	nil,                                   // 40: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	nil,                                   // 41: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 42: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 43: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 44: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 45: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 46: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                         // 47: bulkmover.v1.Route
+	(*ProcessUsage)(nil),                  // 14: bulkmover.v1.ProcessUsage
+	(*ScrubStatus)(nil),                   // 15: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                          // 16: bulkmover.v1.Load
+	(*Partition)(nil),                     // 17: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil),        // 18: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),              // 19: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),         // 20: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),        // 21: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),                  // 22: bulkmover.v1.Verification
+	(*MoveOptions)(nil),                   // 23: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),                  // 24: bulkmover.v1.MoveProgress
+	(*Move)(nil),                          // 25: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),              // 26: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),                   // 27: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),              // 28: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),             // 29: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),             // 30: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),                   // 31: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),               // 32: bulkmover.v1.AddGroupRequest
+	(*DiscardCopyRequest)(nil),            // 33: bulkmover.v1.DiscardCopyRequest
+	(*SetGroupDrainingRequest)(nil),       // 34: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),          // 35: bulkmover.v1.AcceptRestoreRequest
+	(*RebuildGroupRequest)(nil),           // 36: bulkmover.v1.RebuildGroupRequest
+	(*RemoveGroupRequest)(nil),            // 37: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),            // 38: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),             // 39: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),         // 40: bulkmover.v1.TransferLeaderRequest
+	nil,                                   // 41: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 42: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 43: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 44: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 45: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 46: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 47: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                         // 48: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	10, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
-	24, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
+	25, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
 	9,  // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
 	6,  // 3: bulkmover.v1.ClusterStatus.upgrade_blockers:type_name -> bulkmover.v1.UpgradeBlocker
 	13, // 4: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
-	15, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
-	16, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
+	16, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
+	17, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
 	11, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
-	40, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	41, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	41, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	42, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
 	12, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
-	30, // 11: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	43, // 12: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
-	14, // 13: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	15, // 14: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	16, // 15: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	45, // 16: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 17: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	46, // 18: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	22, // 19: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	23, // 20: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	22, // 21: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	24, // 22: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	30, // 23: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	30, // 24: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	42, // 25: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	44, // 26: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	30, // 27: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	3,  // 28: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	1,  // 29: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	4,  // 30: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	1,  // 31: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	7,  // 32: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	17, // 33: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	18, // 34: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	19, // 35: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	18, // 36: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	32, // 37: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	18, // 38: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	25, // 39: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	26, // 40: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	27, // 41: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	29, // 42: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	26, // 43: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	31, // 44: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	33, // 45: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	36, // 46: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	34, // 47: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	35, // 48: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	37, // 49: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	38, // 50: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	39, // 51: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	47, // 52: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	47, // 53: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	5,  // 54: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	2,  // 55: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	8,  // 56: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	16, // 57: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	16, // 58: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	20, // 59: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 60: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	1,  // 61: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	21, // 62: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	24, // 63: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	24, // 64: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	28, // 65: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	24, // 66: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	24, // 67: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	10, // 68: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 69: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 70: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	10, // 71: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	10, // 72: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 73: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 74: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 75: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	52, // [52:76] is the sub-list for method output_type
-	28, // [28:52] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	31, // 11: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
+	44, // 12: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	15, // 13: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	14, // 14: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
+	16, // 15: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	17, // 16: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	46, // 17: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	0,  // 18: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	47, // 19: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	23, // 20: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	24, // 21: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	23, // 22: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	25, // 23: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	31, // 24: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	31, // 25: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	43, // 26: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	45, // 27: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	31, // 28: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	3,  // 29: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	1,  // 30: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	4,  // 31: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	1,  // 32: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	7,  // 33: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	18, // 34: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	19, // 35: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	20, // 36: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	19, // 37: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	33, // 38: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	19, // 39: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	26, // 40: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	27, // 41: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	28, // 42: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	30, // 43: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	27, // 44: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	32, // 45: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	34, // 46: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	37, // 47: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	35, // 48: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	36, // 49: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	38, // 50: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	39, // 51: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	40, // 52: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	48, // 53: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	48, // 54: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	5,  // 55: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	2,  // 56: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	8,  // 57: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	17, // 58: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	17, // 59: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	21, // 60: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 61: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	1,  // 62: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	22, // 63: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	25, // 64: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	25, // 65: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	29, // 66: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	25, // 67: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	25, // 68: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	10, // 69: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 70: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 71: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	10, // 72: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	10, // 73: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 74: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 75: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 76: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	53, // [53:77] is the sub-list for method output_type
+	29, // [29:53] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -4087,14 +4194,14 @@ func file_bulkmoverpb_admin_proto_init() {
 		return
 	}
 	file_bulkmoverpb_kv_proto_init()
-	file_bulkmoverpb_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -207,6 +208,9 @@ func TestPairedRunSuspendsAMoveOfAnExistingCluster(t *testing.T) {
 		t.Fatalf("the report has the runs %+v; expected one, without suspensions", runs)
 	}
 	expectCheckedMove(t, runs[0].PairedRun, 2, 1)
+	if process := runs[0].Nodes[0].Process; runtime.GOOS == "linux" && (process == nil || process.PeakRSSBytes == 0) {
+		t.Errorf("the first node has the process figures %+v; expected those of its status", process)
+	}
 	if !slices.ContainsFunc(runs[0].PairedRun.Moves[0].Samples, func(s MoveSample) bool { return s.State == "paused" }) {
 		t.Errorf("the move was never paused: %+v", runs[0].PairedRun.Moves[0].Samples)
 	}

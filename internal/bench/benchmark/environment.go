@@ -14,6 +14,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/base/processusage"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
@@ -201,8 +202,8 @@ func (e *environment) measureStorageActivity(ctx context.Context) (total int64, 
 		return total, err
 	}
 	for _, node := range e.local.GetNodes() {
-		if usage, err := readProcessUsage(node.PID); err == nil && node.Group != 0 {
-			total += 2 * int64(usage.writtenBytes) // Doubled, so that a growing file does not cancel it below.
+		if usage, err := processusage.ReadProcess(node.PID); err == nil && node.Group != 0 {
+			total += 2 * int64(usage.DiskWrittenBytes) // Doubled, so that a growing file does not cancel it below.
 		}
 	}
 	err = visitFiles(e.directory, func(_ string, info fs.FileInfo) error {

@@ -1,16 +1,19 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/cputime"
+	"github.com/porchester-graph/bulkmover/internal/base/processusage"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
@@ -18,26 +21,6 @@ const (
 	processSampleInterval = 250 * time.Millisecond
 	statusSampleInterval  = time.Second
 )
-
-// processUsage is the kernel's account of one process.
-type processUsage struct {
-	cpuSeconds, readBytes, writtenBytes, residentBytes float64
-}
-
-func readProcessUsage(pid int) (processUsage, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return processUsage{}, err
-	}
-	stat, err := process.Stat()
-	if err != nil {
-		return processUsage{}, err
-	}
-	io, err := process.IO()
-	return processUsage{
-		stat.CPUTime(), float64(io.ReadBytes), float64(io.WriteBytes), float64(stat.ResidentMemory()),
-	}, err
-}
 
 // counter accumulates a value that rises and returns to zero when its process restarts.
 type counter struct{ total, last float64 }
@@ -54,6 +37,7 @@ type nodeSample struct {
 	hasProcess                             bool
 	cpuSeconds, readBytes, writtenBytes    counter
 	receivedMoveBytes, receivedRepairBytes counter
+	stealSeconds, machineSeconds           counter // only for an existing cluster
 	sentBytes, receivedBytes               counter
 	cacheHitCount, cacheMissCount          counter
 	peakCacheBytes                         uint64
@@ -69,9 +53,9 @@ type nodeSample struct {
 type snapshot struct {
 	time  time.Time
 	nodes map[uint64]nodeSample
-	// machineCPU is zero unless the cluster is local.
+	// machineCPU is that of the generator's machine.
 	machineCPU procfs.CPUStat
-	// generatorCPUSeconds is that of this process, or NaN.
+	// generatorCPUSeconds is that of this process.
 	generatorCPUSeconds float64
 }
 
@@ -118,6 +102,9 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 			sample.cacheHitCount.update(float64(node.CacheHitCount))
 			sample.cacheMissCount.update(float64(node.CacheMissCount))
 			sample.peakCacheBytes = max(sample.peakCacheBytes, node.CacheBytes)
+			if node.Usage != nil && m.environment.local == nil {
+				sample.recordUsage(node.Usage)
+			}
 			sample.recordTerm(node.SyncedTerm)
 			diskBytes, isLocal := localDiskBytes[node.Id]
 			if !isLocal {
@@ -140,6 +127,16 @@ func (m *monitor) measureLocalDisks() map[uint64]int64 {
 	return diskBytes
 }
 
+func (s *nodeSample) recordUsage(usage *bulkmoverpb.ProcessUsage) {
+	s.hasProcess = true
+	s.cpuSeconds.update(usage.CpuSeconds)
+	s.readBytes.update(float64(usage.DiskReadBytes))
+	s.writtenBytes.update(float64(usage.DiskWrittenBytes))
+	s.stealSeconds.update(usage.MachineStealSeconds)
+	s.machineSeconds.update(usage.MachineSeconds)
+	s.peakResidentBytes = max(s.peakResidentBytes, float64(usage.ResidentBytes))
+}
+
 func (s *nodeSample) recordDiskUse(diskBytes int64) {
 	if !s.hasDiskSample {
 		s.firstDiskBytes, s.peakDiskBytes, s.hasDiskSample = diskBytes, diskBytes, true
@@ -154,16 +151,13 @@ func (m *monitor) sampleProcesses() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, node := range m.environment.local.GetNodes() {
-		usage, err := readProcessUsage(node.PID)
+		usage, err := processusage.ReadProcess(node.PID)
 		if err != nil || node.Group == 0 {
 			continue
 		}
 		sample := m.nodes[node.ID]
-		sample.group, sample.hasProcess = node.Group, true
-		sample.cpuSeconds.update(usage.cpuSeconds)
-		sample.readBytes.update(usage.readBytes)
-		sample.writtenBytes.update(usage.writtenBytes)
-		sample.peakResidentBytes = max(sample.peakResidentBytes, usage.residentBytes)
+		sample.group = node.Group
+		sample.recordUsage(usage)
 		m.nodes[node.ID] = sample
 	}
 }
@@ -173,13 +167,9 @@ func (m *monitor) takeSnapshot() snapshot {
 	m.sampleProcesses()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	taken := snapshot{time: time.Now(), nodes: maps.Clone(m.nodes), generatorCPUSeconds: math.NaN()}
-	if usage, err := readProcessUsage(os.Getpid()); err == nil {
-		taken.generatorCPUSeconds = usage.cpuSeconds
-	}
-	if proc, err := procfs.NewDefaultFS(); err == nil && m.environment.local != nil {
-		stat, _ := proc.Stat() // After an error the steal time is unknown.
-		taken.machineCPU = stat.CPUTotal
+	taken := snapshot{
+		time: time.Now(), nodes: maps.Clone(m.nodes), machineCPU: processusage.ReadMachine(),
+		generatorCPUSeconds: cputime.GetProcessTime().Seconds(),
 	}
 	for id, sample := range m.nodes {
 		sample.peakResidentBytes = 0
@@ -188,9 +178,19 @@ func (m *monitor) takeSnapshot() snapshot {
 	return taken
 }
 
-// computeStealPercent returns the share of the machine's CPU time that its hypervisor withheld, or NaN if unknown.
+// computeStealPercent returns the highest share of its CPU time that a hypervisor withheld from the machine of the
+// generator or of a node, or NaN if none is known.
 func computeStealPercent(start, end snapshot) Number {
-	return computeCPUPercent(start, end, func(c procfs.CPUStat) float64 { return c.Steal })
+	highest := computeCPUPercent(start, end, func(c procfs.CPUStat) float64 { return c.Steal })
+	for id, first := range start.nodes {
+		last := end.nodes[id]
+		percent := Number(100 * (last.stealSeconds.total - first.stealSeconds.total) /
+			(last.machineSeconds.total - first.machineSeconds.total))
+		if first.hasProcess && cmp.Less(highest, percent) {
+			highest = percent
+		}
+	}
+	return highest
 }
 
 func computeBusyPercent(start, end snapshot) Number {
@@ -198,11 +198,8 @@ func computeBusyPercent(start, end snapshot) Number {
 }
 
 func computeCPUPercent(start, end snapshot, getSeconds func(procfs.CPUStat) float64) Number {
-	sumSeconds := func(c procfs.CPUStat) float64 {
-		return c.User + c.Nice + c.System + c.Idle + c.Iowait + c.IRQ + c.SoftIRQ + c.Steal
-	}
 	seconds := getSeconds(end.machineCPU) - getSeconds(start.machineCPU)
-	return Number(100 * seconds / (sumSeconds(end.machineCPU) - sumSeconds(start.machineCPU)))
+	return Number(100 * seconds / (processusage.SumSeconds(end.machineCPU) - processusage.SumSeconds(start.machineCPU)))
 }
 
 // usagePeriods holds the snapshots around the second baseline, the moves and the period after.

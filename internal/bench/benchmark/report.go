@@ -75,11 +75,11 @@ type RunResult struct {
 	// CleanupSeconds runs from the end of the moves until their read-back, deletion and compactions have ended.
 	// It is infinite after Config.CleanupTimeout, and has no value if that is 0.
 	CleanupSeconds Number `json:"cleanup_seconds"`
-	// The machine's steal time during the second baseline and the moves. It has a value for a local cluster.
+	// The highest steal time of the generator's and the nodes' machines, during the second baseline and the moves.
 	BaselineStealPercent Number        `json:"baseline_steal_percent"`
 	MoveStealPercent     Number        `json:"move_steal_percent"`
 	Stalls               []*NodeStalls `json:"stalls,omitempty"`
-	// During the moves: the cores that the generator used, and the use of a local cluster's machine by all processes.
+	// During the moves: the cores that the generator used, and the use of its machine by all processes.
 	GeneratorCores     Number `json:"generator_cores"`
 	MachineBusyPercent Number `json:"machine_busy_percent"`
 	// TotalSeconds consists of PreparationSeconds, the traffic and CheckSeconds.
@@ -238,7 +238,7 @@ type NodeResult struct {
 	// PeakDiskRatio is the most space that the moving partitions took on the node, per logical byte: their stored size
 	// before the run, plus the highest growth of the disk use since the traffic began.
 	PeakDiskRatio Number `json:"peak_disk_ratio"`
-	// Process is set for a local cluster.
+	// Process is nil for a node of an existing cluster that does not report its usage.
 	Process *ProcessResult `json:"process,omitempty"`
 }
 

@@ -78,7 +78,7 @@ func (r *Report) FormatText() string {
 		}
 		b.addLine("the run took %.0f s: %.0f s of preparation, %d s of moves and %.0f s of checks; the rest is traffic",
 			run.TotalSeconds, run.PreparationSeconds, run.MoveEndSecond-run.MoveStartSecond, run.CheckSeconds)
-		b.addLine("in the moves the generator used %v cores, and the machine was %v%% busy",
+		b.addLine("in the moves the generator used %v cores, and its machine was %v%% busy",
 			run.GeneratorCores, run.MachineBusyPercent)
 		if r.Config.SourceLoad > 0 {
 			b.addLine("the moving partitions of a source got %.0f requests/s, %v times what it can serve",

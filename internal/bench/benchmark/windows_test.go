@@ -91,6 +91,15 @@ func TestActivityIsQuietAtTheRateOfTheBaseline(t *testing.T) {
 func TestStealTimeIsAShareOfAllCPUTime(t *testing.T) {
 	start := snapshot{machineCPU: procfs.CPUStat{User: 10, Idle: 10, Steal: 10}}
 	end := snapshot{machineCPU: procfs.CPUStat{User: 14, Idle: 15, Steal: 11}}
+	remoteStart, remoteEnd := start, end
+	var node nodeSample
+	node.recordUsage(&bulkmoverpb.ProcessUsage{MachineStealSeconds: 5, MachineSeconds: 100})
+	remoteStart.nodes = map[uint64]nodeSample{4: node, 5: {}}
+	node.recordUsage(&bulkmoverpb.ProcessUsage{MachineStealSeconds: 8, MachineSeconds: 110})
+	remoteEnd.nodes = map[uint64]nodeSample{4: node, 5: {}}
+	if percent := computeStealPercent(remoteStart, remoteEnd); percent != 30 {
+		t.Errorf("the steal time with another machine is %v%%; expected 30%%", percent)
+	}
 	if percent := computeStealPercent(start, end); percent != 10 {
 		t.Errorf("the steal time is %v%%; expected 10%%", percent)
 	}

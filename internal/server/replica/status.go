@@ -8,6 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/buildinfo"
+	"github.com/porchester-graph/bulkmover/internal/base/processusage"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -33,7 +34,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
 			ReservedDiskBytes: disk.reservedBytes, FileSystemId: disk.fileSystemID,
 			StagingBytes: r.config.Staging.GetSizeBytes(), ReceivedMoveBytes: files.ReceivedMoveBytes,
-			ReceivedRepairBytes: files.ReceivedRepairBytes,
+			ReceivedRepairBytes: files.ReceivedRepairBytes, Usage: processusage.GetOwn(),
 		},
 	}
 	status.Node.Ready, status.Node.Version = r.checkReady(status) == nil, buildinfo.GetVersion()
