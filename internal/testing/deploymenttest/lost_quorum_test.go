@@ -11,6 +11,9 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
@@ -26,6 +29,21 @@ func (c *testCluster) writeRecords(t *testing.T, firstIndex, count int) {
 			return c.client.Put(ctx, "p", key, fmt.Appendf(nil, "%4000d", index))
 		})
 	}
+}
+
+// waitForTruncation returns once the log of node lacks its first entries. A complete log can replace a lost store.
+func (c *testCluster) waitForTruncation(t *testing.T, node localcluster.Node) {
+	pool := transport.NewPool(transport.Config{ClusterID: c.GetClusterID()})
+	defer pool.Close()
+	connection, err := pool.Get(clusterpb.NewPeerAddress(node.Group, node.ID, node.Address), transport.ClassControl)
+	requireNoError(t, err)
+	waitUntil(t, func() error {
+		status, err := clustergrpc.NewPeerClient(connection).ExchangeStatus(newStepContext(t), &clusterpb.ReplicaStatus{Group: node.Group})
+		if err == nil && status.TruncatedIndex == 0 {
+			return fmt.Errorf("node %d has not truncated its log", node.ID)
+		}
+		return err
+	})
 }
 
 func computeFileChecksums(t *testing.T, directory string) map[string][sha256.Size]byte {
@@ -49,6 +67,7 @@ func TestRecoveryFromALostMajority(t *testing.T) {
 	nodes := c.GetNodes()[6:]
 	requireFailure(t, "its node is running", "node", "export", nodes[0].DataDirectory)
 	c.writeRecords(t, 200, 200)
+	c.waitForTruncation(t, nodes[1])
 	// With one node down, both of the others hold each later write, whichever leads.
 	requireSuccess(t, c.addClientFlags("partition", "verify", "p")...)
 	requireNoError(t, c.KillNode(nodes[2].ID))
