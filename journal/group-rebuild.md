@@ -19,17 +19,23 @@ The command uses only a request that arrives after it has started. An earlier on
 recorded voters, and now refuses. `accept-restore` was first made to refuse too. That was taken back: a rebuild by mistake could then not be undone, every earlier backup could
 only be exported, and the previous release permits it. The command already says that later writes are lost, and it deletes none of the rebuilt disks.
 
-A poll still accepts an incarnation that the record has never seen, from exactly the recorded voters. A restored control group can lack the permission, and refusing would leave
-no command that ends the outage. So data nodes of the previous release keep forming by themselves until they are upgraded.
+**An incarnation that the record has never seen** was at first accepted from exactly the recorded voters, because a restored control group can lack the permission. A model-run test
+started a whole cluster without its volumes, created partitions, and gave only the control nodes theirs back. The first poll then superseded the real disks, finalized the upgrade, and marked the
+records as old for good. A poll now accepts such a group only if it has this control group's registry. Any other counts as a request to form, which `group rebuild` can grant, so nodes of the previous
+release wait for the command too. A group with another control group's registry or a higher version must be emptied first.
 
 **An unreachable control group** already kept an empty data group waiting. One with old disks could lack the group, and now answers only after its first polls have brought the registries.
 
 **An empty control group** knows no data node, so nothing can keep it from forming. It then denied every partition, and let empty data groups form. Now, while it has
 issued no operation and a group with operations of another control group announces itself, it answers neither (control/earlier_control_group.go), and it never registers a group that has another one's registry.
 A stray group therefore cannot stop a cluster that is in use. `fault-test` then found a denial 0.2 s after the election, before any announcement. Empty records now deny
-no name for 4.5 s. A data group that had lost its volumes at the same time formed in that window too, so one whose lowest node still has a sync marker now waits as long.
-After a reboot it looks like the group of a new cluster, and can form. A creation does not wait, because every new cluster would; it needs a data group that has formed from empty disks in the same seconds, and does not end the check. If every data group that
+no name for 4.5 s. A data group that had lost its volumes at the same time formed in that window too. At first only one with a sync marker
+waited, which a reboot deletes. Now every group waits for those 4.5 s, and so does the first creation. That is once in a cluster's life; `localcluster` knows a new cluster, and skips it. If every data group that
 has partitions is down, nothing can tell the control group from a new one. Its nodes replace their sync markers, so hosts that have not rebooted need `accept-restore` when their volumes return.
 
-**Tests.** `TestGroupWithoutItsVolumesWaitsForThem`, `TestDisksFromBeforeRebuildAreKeptAndWait`, `TestControlGroupWithoutItsVolumesDeniesNoPartition` and
+**A running move** needs no control group. In a model-run test, its source was cut off while its destination formed under empty control nodes, and the move then completed into that group.
+No wait can exclude that, so a leader begins a move only from a group that its registry lists (`checkMoveSource`). An empty control group cannot register the real source. That needs no new field.
+It misses a source that gets its volumes back after an empty group with its ID has been given a partition, while the other two groups still lack theirs. `BeginIncoming` would have to name the control group's incarnation.
+
+**Tests.** scenario/unmounted_cluster_test.go, `TestGroupWithoutItsVolumesWaitsForThem`, `TestDisksFromBeforeRebuildAreKeptAndWait`, `TestControlGroupWithoutItsVolumesDeniesNoPartition` and
 `TestRebuildPermitsOneIncarnationAcrossLeaderChanges`.

@@ -318,10 +318,10 @@ type GetGroupProgressRequest struct {
 	// Only while every node in the caller's peers runs without a log: the incarnation that they would form, and their IDs in order.
 	FormingIncarnation uint64   `protobuf:"varint,70,opt,name=forming_incarnation,json=formingIncarnation,proto3" json:"forming_incarnation,omitempty"`
 	FormingNodeIds     []uint64 `protobuf:"varint,71,rep,packed,name=forming_node_ids,json=formingNodeIds,proto3" json:"forming_node_ids,omitempty"`
-	// With forming_incarnation: whether the caller's host has the sync marker of an earlier log, which a new one would replace.
-	HasEarlierMarker bool `protobuf:"varint,72,opt,name=has_earlier_marker,json=hasEarlierMarker,proto3" json:"has_earlier_marker,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With forming_incarnation: whether the caller knows that its cluster has never run before.
+	IsNewCluster  bool `protobuf:"varint,190,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetGroupProgressRequest) Reset() {
@@ -452,9 +452,9 @@ func (x *GetGroupProgressRequest) GetFormingNodeIds() []uint64 {
 	return nil
 }
 
-func (x *GetGroupProgressRequest) GetHasEarlierMarker() bool {
+func (x *GetGroupProgressRequest) GetIsNewCluster() bool {
 	if x != nil {
-		return x.HasEarlierMarker
+		return x.IsNewCluster
 	}
 	return false
 }
@@ -489,7 +489,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xab\x06\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xaa\x06\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -506,12 +506,12 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x11witnessed_indexes\x18\v \x03(\v2C.bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntryR\x10witnessedIndexes\x12(\n" +
 	"\x10may_lack_entries\x18\f \x01(\bR\x0emayLackEntries\x12/\n" +
 	"\x13forming_incarnation\x18F \x01(\x04R\x12formingIncarnation\x12(\n" +
-	"\x10forming_node_ids\x18G \x03(\x04R\x0eformingNodeIds\x12,\n" +
-	"\x12has_earlier_marker\x18H \x01(\bR\x10hasEarlierMarker\x1aC\n" +
+	"\x10forming_node_ids\x18G \x03(\x04R\x0eformingNodeIds\x12%\n" +
+	"\x0eis_new_cluster\x18\xbe\x01 \x01(\bR\fisNewCluster\x1aC\n" +
 	"\x15WitnessedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +
-	"\x15_highest_operation_idB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x15_highest_operation_idJ\x04\bH\x10IB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_group_progress_proto_rawDescOnce sync.Once

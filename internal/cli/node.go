@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"os"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/scrub"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
 // logCloseTimeout is how long an exiting node waits for standard error to take its last log lines.
@@ -132,5 +134,6 @@ func runNode(ctx context.Context, config node.Config, faults faultinject.Config)
 	config.FS = injector.WrapFS(durablefs.NewSystemFS())
 	config.Dial, config.WrapListener = injector.Dial, injector.WrapListener
 	config.IsStealTimeHidden = injector.IsStealTimeHidden
+	config.IsNewCluster = os.Getenv(localcluster.NewClusterVariable) != ""
 	return node.Run(ctx, config)
 }

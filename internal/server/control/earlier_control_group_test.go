@@ -22,7 +22,7 @@ func TestEmptyRecordsDenyAndCreateNothingBesideAnEarlierCluster(t *testing.T) {
 	_, err := c.waitForSession().Lookup(t.Context(), &bulkmoverpb.LookupRequest{Partition: "p"})
 	requireErrorText(t, err, "the directory is empty")
 	_, err = RecorderServer{Service: c.getLeader()}.GetGroupProgress(t.Context(),
-		&clusterpb.GetGroupProgressRequest{Group: 2, NodeId: 7, FormingIncarnation: 100, HasEarlierMarker: true})
+		&clusterpb.GetGroupProgressRequest{Group: 2, NodeId: 7, FormingIncarnation: 100})
 	requireErrorText(t, err, "the directory is empty")
 	c.announceForeignGroup()
 	_, err = c.getLeader().CreatePartition(t.Context(), &bulkmoverpb.CreatePartitionRequest{Name: "p", Group: 1})

@@ -26,10 +26,13 @@ import (
 // A node that has met a survivor can first spend 5 s on an attempt to join it.
 const formationTimeout = 10 * time.Second
 
-// formationRequest is the latest request of a group's recorded voters to form it from empty disks.
+// formationRequest is the latest request of a group's recorded voters to form it from empty disks, or the latest poll
+// that shows that they have done so without a permission.
 type formationRequest struct {
 	incarnation uint64
 	receivedAt  time.Time
+	// isForeign means that the group has the operations or the cluster version of another control group.
+	isForeign bool
 }
 
 func (r *formationRequest) isRecent() bool {
@@ -66,6 +69,35 @@ func describeRebuildWait(groupID uint64) string {
 		"mounted. If those are lost, run 'bulkmover group rebuild %[1]d --yes', which starts the group without its partitions", groupID)
 }
 
+// describe says why the group with groupID does not serve, and what ends that.
+func (r *formationRequest) describe(groupID uint64) string {
+	if !r.isForeign {
+		return describeRebuildWait(groupID)
+	}
+	return fmt.Sprintf("group %[1]d has formed from empty data directories under another control group. Restart its nodes with their "+
+		"volumes mounted. If those are lost, empty the data directories, and run 'bulkmover group rebuild %[1]d --yes'. "+
+		"'bulkmover node export' first saves what was written to them", groupID)
+}
+
+// checkFormationPermitted refuses a status from an incarnation that no rebuild has permitted. Nodes of the previous release
+// form one by themselves, and any nodes do beside an empty control group. Old records can lack the permission, which the
+// group's registry then proves.
+func (s *session) checkFormationPermitted(target *group, status *bulkmoverpb.GroupStatus) error {
+	recorded, registry := s.recorder.GetProgress(target.id).Incarnation, status.Inventory.GetRegistry()
+	if recorded == 0 || status.Incarnation == 0 || status.Incarnation == recorded || s.isOwnRegistry(registry) {
+		return nil
+	}
+	request := &formationRequest{status.Incarnation, time.Now(), registry != nil || status.GetActiveVersion() > s.getClusterVersion()}
+	s.storeFormationRequest(target, request)
+	return errors.New(request.describe(target.id))
+}
+
+func (s *session) storeFormationRequest(target *group, request *formationRequest) {
+	if !target.formation.Swap(request).isRecent() && !isRebuildPending(s.recorder.GetProgress(target.id), request.incarnation) {
+		s.Logger.Error(request.describe(target.id))
+	}
+}
+
 // checkNotSuperseded refuses the disks of an incarnation that a rebuild has replaced.
 func checkNotSuperseded(progress *clusterpb.GroupProgress, incarnation uint64) error {
 	if slices.Contains(progress.SupersededIncarnations, incarnation) {
@@ -81,7 +113,7 @@ func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb
 	if err != nil {
 		// Old records can lack the group until the polls bring a registry. Groups that do not answer delay no new group.
 		_, _ = s.waitForDirectoryValidation(ctx)
-		if err := checkNotInterrupted(ctx); err != nil || !request.HasEarlierMarker {
+		if err := checkNotInterrupted(ctx); err != nil || request.IsNewCluster {
 			return err
 		}
 		// The control group can have lost its volumes together with this group.
@@ -89,12 +121,8 @@ func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb
 		defer s.mutex.RUnlock()
 		return s.checkDenialSafe()
 	}
-	if !slices.Equal(listNodeIDs(nodelist.ListVoters(s.getGroupRecord(target))), request.FormingNodeIds) {
-		return nil
-	}
-	if previous := target.formation.Swap(&formationRequest{request.FormingIncarnation, time.Now()}); !previous.isRecent() &&
-		!isRebuildPending(s.recorder.GetProgress(target.id), request.FormingIncarnation) {
-		s.Logger.Error(describeRebuildWait(target.id))
+	if slices.Equal(listNodeIDs(nodelist.ListVoters(s.getGroupRecord(target))), request.FormingNodeIds) {
+		s.storeFormationRequest(target, &formationRequest{incarnation: request.FormingIncarnation, receivedAt: time.Now()})
 	}
 	return nil
 }
@@ -106,7 +134,7 @@ func (s *session) describeFormationConflict(target *group, status *bulkmoverpb.G
 	}
 	if request := target.formation.Load(); request.isRecent() && status.LeaderNodeId == 0 &&
 		request.incarnation != s.recorder.GetProgress(target.id).Incarnation {
-		return "No leader is elected, because " + describeRebuildWait(target.id) + "."
+		return "The group is unavailable, because " + request.describe(target.id) + "."
 	}
 	return ""
 }
@@ -168,6 +196,9 @@ func (a *orderedAction) permitRebuild(ctx context.Context, target *group) error 
 func (s *session) waitForFormationRequest(ctx context.Context, target *group) (incarnation uint64, err error) {
 	for startTime := time.Now(); time.Since(startTime) < formationTimeout; {
 		if request := target.formation.Load(); request != nil && request.receivedAt.After(startTime) {
+			if request.isForeign {
+				return 0, bulkmoverpb.NewInvalid("%s", request.describe(target.id))
+			}
 			return request.incarnation, nil
 		}
 		if poll := target.getLatestPoll(); poll.hasLeader && poll.startTime.After(startTime) {

@@ -144,11 +144,7 @@ func TestRolledBackSourceWaitsWhileItsOnlyWitnessIsDown(t *testing.T) {
 	t.Parallel()
 	for name, endWait := range map[string]func(*testCluster){
 		"declared lost": func(c *testCluster) { c.declareLost(2) },
-		"rebuilt": func(c *testCluster) {
-			c.rebuildGroup(2)
-			c.groups[2].runLocked(func() { c.groups[2].incarnation += 100 })
-			c.resumeGroup(2)
-		},
+		"rebuilt":       func(c *testCluster) { c.rebuildAsNewIncarnation(2) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startRestorableCluster(t)

@@ -180,7 +180,10 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 		return status, nil
 	}
 	record = s.getGroupRecord(target)
-	if err := checkIncarnation(status, record, s.recorder.GetProgress(target.id)); err != nil {
+	if err = checkIncarnation(status, record, s.recorder.GetProgress(target.id)); err == nil {
+		err = s.checkFormationPermitted(target, status)
+	}
+	if err != nil {
 		// The caller would keep asking the node that has answered.
 		target.caller.SetAddresses(nil)
 		target.caller.SetAddresses(nodelist.ListCallAddresses(record))
@@ -212,7 +215,6 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 
 // checkIncarnation returns an error unless status is from the recorded group, or from its rebuild. Only exactly the
 // recorded voters can rebuild a group: each of them has then given up its log, so the earlier group cannot continue.
-// Old records can lack the permission for that rebuild, which the nodes have checked with CheckFormation.
 func checkIncarnation(
 	status *bulkmoverpb.GroupStatus, record *clusterpb.GroupRecord, progress *clusterpb.GroupProgress,
 ) error {

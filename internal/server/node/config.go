@@ -76,6 +76,9 @@ type Config struct {
 	IsDirect bool
 	// MaxMovesPerGroup and MaxMoves apply on the control group's leader; 0 selects the default.
 	MaxMovesPerGroup, MaxMoves int
+	// IsNewCluster lets a data group form 4.5 s sooner beside a control group without records. It is off because that
+	// group can lack its volumes. Set it only for the first start of a cluster; see journal/group-rebuild.md.
+	IsNewCluster bool
 
 	// FS holds DataDirectory, Dial connects to other nodes, and WrapListener wraps the listener at ListenAddress.
 	// Run requires all three. They let the caller emulate hardware and inject faults.

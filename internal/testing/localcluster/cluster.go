@@ -38,6 +38,9 @@ import (
 // DescriptionFile is the name of the file that describes a ready cluster to scripts.
 const DescriptionFile = "cluster.json"
 
+// NewClusterVariable is set in the environment of a new cluster's first processes, for node.Config.IsNewCluster.
+const NewClusterVariable = "BULKMOVER_NEW_LOCAL_CLUSTER"
+
 // Config describes a cluster.
 type Config struct {
 	// Binary is the path of the bulkmover executable.
@@ -155,6 +158,10 @@ func (c *Cluster) startNodes() error {
 	if err := removeIfPresent(filepath.Join(c.config.Directory, DescriptionFile)); err != nil {
 		return err
 	}
+	var variables []string
+	if _, err := os.Stat(filepath.Join(c.config.Directory, layoutFile)); errors.Is(err, fs.ErrNotExist) {
+		variables = []string{NewClusterVariable + "=1"}
+	}
 	if err := c.prepareLayout(); err != nil {
 		return err
 	}
@@ -167,7 +174,7 @@ func (c *Cluster) startNodes() error {
 				return err
 			}
 		}
-		if err := c.startNodeLocked(node); err != nil {
+		if err := c.startNodeLocked(node, variables...); err != nil {
 			return err
 		}
 	}

@@ -33,14 +33,14 @@ func (c *Cluster) SetBinary(id uint64, path string) {
 	c.binaries[id] = path
 }
 
-func (c *Cluster) startNodeLocked(node Node) error {
+func (c *Cluster) startNodeLocked(node Node, variables ...string) error {
 	if c.isStopped {
 		return errStopped
 	}
 	if node.PID != 0 {
 		return fmt.Errorf("node %d is already running with PID %d", node.ID, node.PID)
 	}
-	process, err := startProcess(node, func(err error) {
+	process, err := startProcess(node, variables, func(err error) {
 		c.mutex.Lock()
 		isReady := c.isReady
 		c.mutex.Unlock()

@@ -31,8 +31,8 @@ type process struct {
 	exited chan struct{}
 }
 
-// startProcess calls onUnexpectedExit if the process exits other than by kill or terminate.
-func startProcess(node Node, onUnexpectedExit func(error)) (*process, error) {
+// startProcess adds variables to the environment. It calls onUnexpectedExit if the process exits other than by kill or terminate.
+func startProcess(node Node, variables []string, onUnexpectedExit func(error)) (*process, error) {
 	logFile, err := os.OpenFile(node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -43,6 +43,7 @@ func startProcess(node Node, onUnexpectedExit func(error)) (*process, error) {
 		return nil, err
 	}
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = logFile, logFile, newProcessAttributes()
+	p.command.Env = append(os.Environ(), variables...)
 	started := make(chan error)
 	go func() {
 		// The parent-death signal is sent when the thread that started the child exits.

@@ -32,12 +32,14 @@ func (c *testCluster) requireCommandFailure(expectedText, format string, argumen
 func (c *testCluster) swapVolumes(ids ...uint64) {
 	c.t.Helper()
 	c.applyToNodes(c.KillNode, ids...)
-	for _, id := range ids {
-		directory := c.getNode(id).DataDirectory
-		c.requireNoError(errors.Join(os.MkdirAll(directory+".other", 0o700), os.Rename(directory, directory+".swap"),
-			os.Rename(directory+".other", directory), os.Rename(directory+".swap", directory+".other")))
-	}
+	c.applyToNodes(c.swapDataDirectory, ids...)
 	c.applyToNodes(c.StartNode, ids...)
+}
+
+func (c *testCluster) swapDataDirectory(id uint64) error {
+	directory := c.getNode(id).DataDirectory
+	return errors.Join(os.MkdirAll(directory+".other", 0o700), os.Rename(directory, directory+".swap"),
+		os.Rename(directory+".other", directory), os.Rename(directory+".swap", directory+".other"))
 }
 
 func (c *testCluster) requireNoLog(ids ...uint64) {
@@ -137,6 +139,7 @@ func TestControlGroupWithoutItsVolumesDeniesNoPartition(t *testing.T) {
 	records.putRecord("key", "value")
 	// The empty records do not know the destination group, which must not make it a new one.
 	emptyIDs := listInitialMembers(destinationGroup)
+	c.applyToNodes(c.rebootHost, emptyIDs...)
 	c.swapVolumes(append(nodes, emptyIDs...)...)
 	c.waitForConflict("has formed from empty data directories")
 	directory := bulkmoverpb.NewDirectoryClient(c.getConnection(c.getLeader(controlGroup)))

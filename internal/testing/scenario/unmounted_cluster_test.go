@@ -1,0 +1,104 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
+)
+
+// rebootWithOtherVolumes is swapVolumes across a restart of the hosts.
+func (c *testCluster) rebootWithOtherVolumes(groups ...uint64) {
+	c.t.Helper()
+	var ids []uint64
+	for _, group := range groups {
+		ids = append(ids, listInitialMembers(group)...)
+	}
+	c.applyToNodes(c.KillNode, ids...)
+	c.applyToNodes(c.rebootHost, ids...)
+	c.applyToNodes(c.swapDataDirectory, ids...)
+	c.applyToNodes(c.StartNode, ids...)
+}
+
+// A move needs no control group, so a destination that has formed under an empty one would take it, and the source's copy would be deleted.
+func TestRunningMoveDoesNotEnterAGroupOfAnEmptyControlGroup(t *testing.T) {
+	c := startCluster(t)
+	records, sourceIDs := c.newRecordSet("moved", sourceGroup), listInitialMembers(sourceGroup)
+	records.putRecord("key", "value")
+	c.setFaults(faultinject.Faults{BlockOutbound: listInitialMembers(destinationGroup)}, sourceIDs...)
+	id := c.startMove(records.partition, destinationGroup, nil)
+	c.waitUntil(func() error {
+		status, err := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(sourceGroup))).GetGroupStatus(c.newContext(),
+			&clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true})
+		return checkCondition(slices.Contains(status.GetInventory().GetOutgoingMoveIds(), id), "the source lacks move %d (error: %v)", id, err)
+	})
+	c.setFaults(faultinject.Faults{BlockOutbound: slices.Concat(listInitialMembers(controlGroup), listInitialMembers(destinationGroup))}, sourceIDs...)
+	c.rebootWithOtherVolumes(controlGroup, destinationGroup)
+	c.waitUntilCurrent(destinationGroup)
+
+	c.setFaults(faultinject.Faults{}, sourceIDs...)
+	c.waitForConflict("has formed from empty data directories")
+	for deadline := time.Now().Add(silenceDuration); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if inventory := c.getGroupStatus(destinationGroup).Inventory; inventory.StoreCount > 0 {
+			t.Fatalf("the group without its volumes has accepted the move: %v", inventory)
+		}
+	}
+
+	c.rebootWithOtherVolumes(controlGroup, destinationGroup)
+	c.waitForCompletion(id)
+	records.checkRecords(destinationGroup)
+}
+
+// A cluster that starts without any volume is a new one, and is finalized. The control group then gets its volumes back first.
+func TestGroupsOfAnEmptyControlGroupDoNotReplaceTheRecordedOnes(t *testing.T) {
+	previousBinary := getPreviousBinary(t)
+	t.Parallel()
+	testslot.Acquire(t)
+	c := startClusterWithBinary(t, previousBinary, t.TempDir())
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "value")
+	c.switchBinary(c.KillNode, binaryPath, slices.Concat(listNodesAt(0), listNodesAt(1), listNodesAt(2))...)
+	c.waitUntilRecorded(slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))...)
+	c.waitUntilStored()
+
+	c.rebootWithOtherVolumes(allGroups...)
+	for _, name := range []string{"a", "b", "c"} {
+		c.waitUntil(func() error { return c.tryCommand("partition create %s --group %d", name, sourceGroup) })
+	}
+	c.rebootWithOtherVolumes(controlGroup)
+	c.waitForConflict("group 1 has formed from empty data directories under another control group")
+	c.requireCommandFailure("under another control group", "group rebuild %d --yes", sourceGroup)
+
+	c.rebootWithOtherVolumes(sourceGroup, destinationGroup)
+	records.checkRecords(sourceGroup)
+	c.runMove(records.partition, destinationGroup)
+	if status, err := c.admin.GetStatus(c.newContext(), &bulkmoverpb.GetStatusRequest{}); status.GetMaxClusterVersion() == status.GetClusterVersion() {
+		t.Errorf("the cluster has version %d without a finalization (error: %v)", status.GetClusterVersion(), err)
+	}
+}
+
+// Nodes of the previous release form a group from empty disks by themselves.
+func TestGroupOfThePreviousReleaseWithoutItsVolumesIsNotAccepted(t *testing.T) {
+	previousBinary := getPreviousBinary(t)
+	t.Parallel()
+	testslot.Acquire(t)
+	c := startClusterWithBinary(t, previousBinary, t.TempDir())
+	c.switchBinary(c.TerminateNode, binaryPath, listInitialMembers(controlGroup)...)
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "value")
+	c.waitUntilRecorded(listInitialMembers(sourceGroup)...)
+
+	c.rebootWithOtherVolumes(sourceGroup)
+	c.waitForConflict("group rebuild")
+	c.rebootWithOtherVolumes(sourceGroup)
+	records.checkRecords(sourceGroup)
+
+	c.rebootWithOtherVolumes(sourceGroup)
+	c.rebuildGroup(sourceGroup)
+	c.newRecordSet("later", sourceGroup).putRecord("key", "value")
+}
