@@ -56,13 +56,9 @@ func TestRunningMoveDoesNotEnterAGroupOfAnEmptyControlGroup(t *testing.T) {
 
 // A cluster that starts without any volume is a new one, and is finalized. The control group then gets its volumes back first.
 func TestGroupsOfAnEmptyControlGroupDoNotReplaceTheRecordedOnes(t *testing.T) {
-	previousBinary := getPreviousBinary(t)
-	t.Parallel()
-	testslot.Acquire(t)
-	c := startClusterWithBinary(t, previousBinary, t.TempDir())
+	c := startUnfinalizedCluster(t)
 	records := c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "value")
-	c.switchBinary(c.KillNode, binaryPath, slices.Concat(listNodesAt(0), listNodesAt(1), listNodesAt(2))...)
 	c.waitUntilRecorded(slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))...)
 	c.waitUntilStored()
 
