@@ -25,14 +25,6 @@ type baseline struct {
 	periodUnits float64
 }
 
-// baselinePeriod is a partition's current period.
-type baselinePeriod struct {
-	// durations has the time at each nodeLoad.
-	durations [nodeLoadCount]time.Duration
-	// overloadDuration is the time in which the partition itself had a limit or a severe backlog.
-	duration, overloadDuration time.Duration
-}
-
 type movingMedian struct {
 	values [periodCount]float64
 	count  int
@@ -53,37 +45,36 @@ func (b *baseline) recordLatency(latency time.Duration) (isSlow bool) {
 	return b.p99s.count > 0 && latency.Seconds() > slowFactor*b.p99s.median
 }
 
-// updateBaselines adds elapsed to the current period, and ends that after periodDuration. A period counts only if no
-// overload has distorted most of it. A partition without a baseline also accepts the latency beside a limited one.
+// updateBaselines adds elapsed to the current period, and ends that after periodDuration. Latencies count only while no
+// overload distorts them. A partition without a baseline also accepts those beside a limited one.
 func (s *share) updateBaselines(elapsed time.Duration, load nodeLoad) {
-	period := &s.period
-	period.duration += elapsed
-	period.durations[load] += elapsed
-	if s.limit > 0 || s.backlog >= severeBacklog {
-		period.overloadDuration += elapsed
+	isOverloaded := s.limit > 0 || s.backlog >= severeBacklog
+	for kind := range s.kinds {
+		if b := &s.kinds[kind].baseline; isOverloaded || load == loadSaturated || load == loadLimited && b.p99s.count > 0 {
+			clear(b.latencies.Counts)
+		}
 	}
-	if period.duration < periodDuration {
+	if s.periodElapsed += elapsed; isOverloaded {
+		s.periodOverload += elapsed
+	}
+	if s.periodElapsed < periodDuration {
 		return
 	}
-	isNormal := period.overloadDuration < period.duration/2
 	// A period is long if the whole node was idle.
-	repeatCount := min(int(period.duration/periodDuration), periodCount)
+	repeatCount := min(int(s.periodElapsed/periodDuration), periodCount)
+	if s.periodOverload >= s.periodElapsed/2 {
+		repeatCount = 0
+	}
 	for kind := range s.kinds {
 		b := &s.kinds[kind].baseline
-		for index := 0; isNormal && index < repeatCount; index++ {
-			b.unitRates.addValue(b.periodUnits / period.duration.Seconds())
+		for range repeatCount {
+			b.unitRates.addValue(b.periodUnits / s.periodElapsed.Seconds())
 		}
 		b.periodUnits = 0
-		distortedDuration := period.durations[loadSaturated]
-		if b.p99s.count > 0 {
-			distortedDuration += period.durations[loadLimited]
-		}
-		if !isNormal || distortedDuration >= period.duration/2 {
-			b.latencies = histogram.Histogram{}
-		} else if b.latencies.GetCount() >= minPeriodSamples {
+		if b.latencies.GetCount() >= minPeriodSamples {
 			b.p99s.addValue(b.latencies.GetQuantile(0.99) / 1000)
 			b.latencies = histogram.Histogram{}
 		}
 	}
-	*period = baselinePeriod{}
+	s.periodElapsed, s.periodOverload = 0, 0
 }

@@ -18,7 +18,10 @@ const (
 	// priorSampleCount is added to the number of calls, and one slow call is ignored for the trigger.
 	priorSampleCount, minTriggerSlowSamples = 4, 1.5
 	// In a second, the logarithm of a limit rises by at most increaseRate, and falls by at most decreaseRate.
-	increaseRate, decreaseRate = 0.25, 5.0
+	increaseRate, decreaseRate = 0.15, 5.0
+	maxHoldSeconds             = 6
+	// A limit starts at initialLimitFraction of what the partition used in its overload.
+	initialLimitFraction = 0.4
 	// releaseTimeout ends a limit that has delayed no call.
 	releaseTimeout = 5 * time.Second
 )
@@ -31,9 +34,13 @@ type observation struct {
 	sinceDelay      time.Duration
 	backlog         float64
 	backlogDuration time.Duration
-	// These are decaying counts of its successful calls.
-	samples, slowSamples [kindCount]float64
+	// isDraining is true from the start of a limit until the calls from before it have ended.
+	isDraining bool
+	// samples and slowSamples are decaying counts of its successful calls. newSlowSamples counts only this interval.
+	samples, slowSamples, newSlowSamples [kindCount]float64
 }
+
+func (o *observation) isLimitInUse() bool { return o.limit > 0 && o.sinceDelay <= usageTimeConstant }
 
 // nodeLoad tells whether the latencies of an interval can count as normal.
 type nodeLoad int
@@ -42,9 +49,8 @@ const (
 	// loadNormal includes partitions at their lowest limit: the latency that remains has another cause.
 	loadNormal nodeLoad = iota
 	loadLimited
-	// loadSaturated is a severe backlog without a limit.
+	// loadSaturated is a severe backlog that no limit has ended yet.
 	loadSaturated
-	nodeLoadCount
 )
 
 type decision struct {
@@ -60,9 +66,11 @@ type neighborSummary struct {
 	hasBaseline bool
 	// slowFraction is that of the worst kind of call, and slowSamples the sum of all.
 	slowFraction, slowSamples float64
+	// newSlowSeconds is the time in which the neighbors make as many calls as were slow in this interval.
+	newSlowSeconds float64
 }
 
-// isHeavy reports whether the partition has a limit or could get one. maxUsage is the highest of those without a limit.
+// isHeavy reports whether the partition has a limit or could get one. maxUsage is the highest of all partitions.
 // A backlog alone does not tell, because an overload gives its neighbors one too.
 func (o *observation) isHeavy(maxUsage float64) bool {
 	return o.limit > 0 ||
@@ -70,7 +78,7 @@ func (o *observation) isHeavy(maxUsage float64) bool {
 }
 
 func summarizeNeighbors(observations []observation, maxUsage float64) (summary neighborSummary) {
-	var samples, slowSamples [kindCount]float64
+	var samples, slowSamples, newSlowSamples [kindCount]float64
 	for index := range observations {
 		o := &observations[index]
 		if !o.isActive || o.isHeavy(maxUsage) {
@@ -81,54 +89,82 @@ func summarizeNeighbors(observations []observation, maxUsage float64) (summary n
 		for kind := range kindCount {
 			samples[kind] += o.samples[kind]
 			slowSamples[kind] += o.slowSamples[kind]
+			newSlowSamples[kind] += o.newSlowSamples[kind]
 		}
 	}
 	for kind := range kindCount {
 		summary.slowFraction = max(summary.slowFraction, slowSamples[kind]/(samples[kind]+priorSampleCount))
+		summary.newSlowSeconds = max(summary.newSlowSeconds,
+			slowTimeConstant.Seconds()*newSlowSamples[kind]/(samples[kind]+priorSampleCount))
 		summary.slowSamples += slowSamples[kind]
 	}
 	return summary
+}
+
+// controller is the state that the limits of a node share.
+type controller struct {
+	minLimit float64
+	// holdSeconds must pass before a limit rises.
+	holdSeconds float64
+}
+
+// computeFactor returns the change of the limits in an interval of length seconds. Slow calls are paid for with
+// time at a lower limit, in which they amount to targetSlowFraction: half by a cut, and half by delaying the next rise.
+func (c *controller) computeFactor(neighbors neighborSummary, seconds float64) float64 {
+	penaltySeconds := neighbors.newSlowSeconds / targetSlowFraction / 2
+	cut := min(increaseRate*penaltySeconds, decreaseRate*seconds)
+	c.holdSeconds = min(c.holdSeconds+2*penaltySeconds-cut/increaseRate, maxHoldSeconds)
+	heldSeconds := min(c.holdSeconds, seconds)
+	c.holdSeconds -= heldSeconds
+	return math.Exp(increaseRate*(seconds-heldSeconds) - cut)
 }
 
 // decideLimits returns the limits after an interval of length elapsed. These hold for each limit:
 //   - It exists only while a neighbor is active, so an idle share is lent in full.
 //   - It is at least minLimit, the partition's normal usage with headroom, and the usage of any neighbor.
 //   - Above that, it rises while the neighbors keep their latency, and falls while they do not.
-func decideLimits(observations []observation, minLimit float64, elapsed time.Duration) decision {
-	maxUsage, limitSum, limitCount := 0.0, 0.0, 0.0
+func (c *controller) decideLimits(observations []observation, elapsed time.Duration) decision {
+	var maxUsage, limitSum, limitCount float64
+	var isDraining, hasUnlimited bool
 	for index := range observations {
-		if o := &observations[index]; o.limit == 0 {
-			maxUsage = max(maxUsage, o.usage)
-		} else if o.sinceDelay <= usageTimeConstant {
+		o := &observations[index]
+		maxUsage, isDraining = max(maxUsage, o.usage), isDraining || o.isDraining
+		hasUnlimited = hasUnlimited || o.isActive && o.limit == 0
+		if o.isLimitInUse() {
 			limitSum, limitCount = limitSum+o.limit, limitCount+1
 		}
 	}
 	neighbors := summarizeNeighbors(observations, maxUsage)
 	isHarmed := neighbors.slowFraction > triggerSlowFraction && neighbors.slowSamples >= minTriggerSlowSamples
-	seconds := min(elapsed, 2*updateInterval).Seconds()
-	factor := math.Exp(seconds * max(increaseRate*(1-neighbors.slowFraction/targetSlowFraction), -decreaseRate))
+	seconds, factor := min(elapsed, 2*updateInterval).Seconds(), 1.0
+	if limitCount == 0 {
+		c.holdSeconds = 0
+	} else if neighbors.hasBaseline && !isDraining {
+		factor = c.computeFactor(neighbors, seconds)
+	}
 
 	result := decision{limits: make([]float64, len(observations))}
 	for index := range observations {
 		o, limit := &observations[index], 0.0
-		switch isSevere := o.backlog >= severeBacklog; {
-		case neighbors.count == 0 || !o.isHeavy(maxUsage) || o.limit > 0 && o.sinceDelay > releaseTimeout:
-		case o.limit == 0 && (isHarmed || isSevere && !neighbors.hasBaseline):
-			limit = o.usage / 2
-		case o.limit > 0 && o.sinceDelay <= usageTimeConstant:
+		switch {
+		case o.limit == 0 && (neighbors.count == 0 || !o.isHeavy(maxUsage)):
+		case o.limit > 0 && (!hasUnlimited || o.sinceDelay > releaseTimeout):
+		case o.isDraining || o.limit == 0 && (isHarmed || o.backlog >= severeBacklog && !neighbors.hasBaseline):
+			limit = max(o.limit, initialLimitFraction*o.usage)
+		case o.isLimitInUse():
 			// The limits that are in use converge to their mean within about a second.
 			limit = factor * (o.limit + seconds*(limitSum/limitCount-o.limit))
-		case o.limit > 0:
-			limit = o.limit * min(factor, 1)
+		default:
+			limit = o.limit
 		}
-		lowestLimit := max(minLimit, normalHeadroom*o.normalUsage, neighbors.maxUsage)
+		lowestLimit := max(c.minLimit, normalHeadroom*o.normalUsage, neighbors.maxUsage)
 		if limit > 0 {
 			result.limits[index] = max(limit, lowestLimit)
 		}
-		if limit > normalHeadroom*lowestLimit {
-			result.load = max(result.load, loadLimited)
-		} else if limit == 0 && o.backlog >= severeBacklog {
+		if o.isDraining || o.limit == 0 && o.backlog >= severeBacklog {
 			result.load = loadSaturated
+		} else if limit > normalHeadroom*lowestLimit {
+			result.load = max(result.load, loadLimited)
 		}
 	}
 	return result

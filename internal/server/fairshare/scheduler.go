@@ -23,22 +23,22 @@ var ErrOverShare = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED,
 // Scheduler has a share for each partition that the node has served lately. It starts no goroutine and reads no clock,
 // so its decisions are a function of the calls that it is told of. It is safe for concurrent use.
 type Scheduler struct {
-	minLimit      float64
 	takeWriteTime func(partition string) time.Duration
 	// shares maps a client-visible name to its *share. Only RecordSuccess adds one, so each partition has existed.
 	shares sync.Map
 	// interactiveCount is the number of shares with isInteractive.
 	interactiveCount atomic.Int64
 
-	// updateMutex serializes update, and precedes the mutex of a share. updatedAt is nil before the first call.
+	// updateMutex serializes update, guards controller, and precedes the mutex of a share. updatedAt is nil before the first call.
 	updateMutex sync.Mutex
+	controller  controller
 	updatedAt   atomic.Pointer[time.Time]
 }
 
 // New returns the scheduler of a node with coreCount cores. takeWriteTime returns the time that the partition's store
 // has spent on writes since the previous call.
 func New(coreCount int, takeWriteTime func(partition string) time.Duration) *Scheduler {
-	return &Scheduler{minLimit: minLimitPerCore * float64(coreCount), takeWriteTime: takeWriteTime}
+	return &Scheduler{controller: controller{minLimit: minLimitPerCore * float64(coreCount)}, takeWriteTime: takeWriteTime}
 }
 
 // Ticket is an admitted call. The zero value is one that is not counted.
@@ -50,6 +50,7 @@ type Ticket struct {
 	kind         Kind
 	unitCount    int
 	waitingBytes int
+	isUnlimited  bool
 }
 
 func (s *Scheduler) getShare(partition string) *share {
@@ -202,7 +203,7 @@ func (s *Scheduler) update(now time.Time) {
 		}
 	}
 	s.interactiveCount.Store(interactiveCount)
-	decided := decideLimits(observations, s.minLimit, elapsed)
+	decided := s.controller.decideLimits(observations, elapsed)
 	for index, found := range shares {
 		found.mutex.Lock()
 		found.setLimit(now, decided.limits[index])

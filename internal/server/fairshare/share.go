@@ -31,6 +31,10 @@ const (
 	unitBytes = 1 << 10
 	// A write up to maxInteractiveBytes is not part of a load.
 	maxInteractiveBytes = 4 << 10
+	// A call is refused if it would wait for over targetDelay, which is also how late a lower limit takes effect. It may
+	// wait up to maxDelay behind fewer than minQueueLength calls, so that a loader with few batches in flight is only slowed.
+	targetDelay, maxDelay = 40 * time.Millisecond, 500 * time.Millisecond
+	minQueueLength        = 20
 	// burstDuration is the unused time that a flow keeps. It covers the imprecision of timers.
 	burstDuration = 2 * time.Millisecond
 	// maxWaitingBytes bounds a partition's delayed calls, other than the first of each flow. Each counts with its stack.
@@ -41,9 +45,6 @@ const (
 
 // unitOverheads is the CPU time of a unit outside its store, which is not measured: decoding, Raft and the response.
 var unitOverheads = [kindCount]time.Duration{5 * time.Microsecond, 10 * time.Microsecond, 10 * time.Microsecond}
-
-// maxDelays is the longest delay of a call that is not refused. A write's is longer, since its retry resends its payload.
-var maxDelays = [kindCount]time.Duration{50 * time.Millisecond, 50 * time.Millisecond, 250 * time.Millisecond}
 
 // share is the state of one partition. A cost is in seconds of work, and a usage or a limit in such seconds per second.
 type share struct {
@@ -56,17 +57,21 @@ type share struct {
 	mutex sync.Mutex
 	kinds [kindCount]kindState
 	flows [flowCount]flow
-	// limit is 0 if there is none. delayedAt is when it was set, or last delayed or refused a call.
-	limit                              float64
-	delayedAt, servedAt, interactiveAt time.Time
-	waitingBytes                       int
+	// limit is 0 if there is none. It began at limitedAt. delayedAt is that time, or when it last delayed or refused a call.
+	limit                                         float64
+	limitedAt, delayedAt, servedAt, interactiveAt time.Time
+	waitingBytes                                  int
+	// unlimitedCount is the number of calls in progress that began without a limit. It was last over 0 at undrainedAt.
+	unlimitedCount int
+	undrainedAt    time.Time
 	// backlogSum adds up the cost in progress that each of this interval's arrivalCount calls met.
 	backlogSum   float64
 	arrivalCount int
 	// backlog is the mean of the latest interval with an arrival. It has been over minBacklog for backlogDuration.
 	backlog         float64
 	backlogDuration time.Duration
-	period          baselinePeriod
+	// Of periodElapsed, the partition had a limit or a severe backlog for periodOverload.
+	periodElapsed, periodOverload time.Duration
 
 	refusalCount    uint64
 	untakenWorkTime time.Duration
@@ -111,8 +116,9 @@ func (s *share) admitCall(now time.Time, kind Kind, requestBytes int) (_ Ticket,
 		delay := max(selected.nextStartAt.Sub(now), -burstDuration)
 		if delay > 0 {
 			s.delayedAt, ticket.Delay, ticket.waitingBytes = now, delay, requestBytes+stackBytes
-			isFirst := delay.Seconds() <= cost/selected.rate
-			if delay > maxDelays[kind] || !isFirst && s.waitingBytes+ticket.waitingBytes > maxWaitingBytes {
+			queueLength := delay.Seconds() * selected.rate / cost
+			if delay > maxDelay || delay > targetDelay && queueLength >= minQueueLength ||
+				queueLength > 1 && s.waitingBytes+ticket.waitingBytes > maxWaitingBytes {
 				s.refusalCount++
 				return Ticket{}, false
 			}
@@ -121,6 +127,9 @@ func (s *share) admitCall(now time.Time, kind Kind, requestBytes int) (_ Ticket,
 	}
 	for index := range kindCount {
 		s.backlogSum += float64(s.kinds[index].pendingUnits) * s.getUnitCost(index)
+	}
+	if ticket.isUnlimited = s.limit == 0; ticket.isUnlimited {
+		s.unlimitedCount++
 	}
 	s.arrivalCount++
 	s.waitingBytes += ticket.waitingBytes
@@ -134,6 +143,9 @@ func convertToDuration(seconds float64) time.Duration {
 }
 
 func (s *share) finishCall(ticket Ticket) {
+	if ticket.isUnlimited {
+		s.unlimitedCount--
+	}
 	s.waitingBytes -= ticket.waitingBytes
 	s.kinds[ticket.kind].pendingUnits -= ticket.unitCount
 	s.kinds[ticket.kind].finishedUnits += ticket.unitCount
@@ -163,6 +175,11 @@ func (s *share) endInterval(now time.Time, elapsed, writeTime time.Duration) obs
 	slowDecay := computeDecay(elapsed, slowTimeConstant)
 	s.kinds[KindWrite].workTime += writeTime
 	result := observation{limit: s.limit, sinceDelay: now.Sub(s.delayedAt), isActive: now.Sub(s.servedAt) <= activeDuration}
+	if s.unlimitedCount > 0 {
+		s.undrainedAt = now
+	}
+	// The calls that arrived meanwhile have waited behind them, and take at most as long again.
+	result.isDraining = s.limit > 0 && now.Sub(s.undrainedAt) <= 2*updateInterval+min(s.undrainedAt.Sub(s.limitedAt), maxDelay)
 	for kind := range kindCount {
 		state := &s.kinds[kind]
 		units := float64(state.finishedUnits)
@@ -171,6 +188,7 @@ func (s *share) endInterval(now time.Time, elapsed, writeTime time.Duration) obs
 		state.unitRate = state.unitRate*usageDecay + (1-usageDecay)*units/elapsed.Seconds()
 		state.samples = state.samples*slowDecay + float64(state.sampleCount)
 		state.slowSamples = state.slowSamples*slowDecay + float64(state.slowCount)
+		result.newSlowSamples[kind] = float64(state.slowCount)
 		state.baseline.periodUnits += units
 		s.untakenWorkTime += state.workTime + time.Duration(state.finishedUnits)*unitOverheads[kind]
 		state.finishedUnits, state.sampleCount, state.slowCount, state.workTime = 0, 0, 0, 0
@@ -202,7 +220,7 @@ func (s *share) endInterval(now time.Time, elapsed, writeTime time.Duration) obs
 // setLimit gives each flow what the others leave of limit, and at least an equal part.
 func (s *share) setLimit(now time.Time, limit float64) {
 	if s.limit == 0 {
-		s.delayedAt = now
+		s.limitedAt, s.delayedAt = now, now
 	}
 	if s.limit = limit; limit == 0 {
 		return

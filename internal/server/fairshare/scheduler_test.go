@@ -1,0 +1,214 @@
+package fairshare
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+)
+
+const warmupDuration = 4 * time.Second
+
+var (
+	neighborSource = source{partition: "neighbor", kind: KindGet, cost: 200 * time.Microsecond, load: 0.05}
+	hotScans       = source{partition: "hot", kind: KindScan, cost: 2 * time.Millisecond, load: 5}
+	hotWrites      = source{partition: "hot", kind: KindWrite, requestBytes: 16 << 10, cost: 3 * time.Millisecond, load: 5}
+	hotGets        = source{partition: "hot", kind: KindGet, cost: time.Millisecond, load: 5}
+)
+
+func runWithSeeds(t *testing.T, test func(t *testing.T, s *simulation)) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { test(t, newSimulation(seed)) })
+	}
+}
+
+// startNeighbor returns a light partition that has run alone for warmupDuration, and its p99 in that time.
+func (s *simulation) startNeighbor() (*source, time.Duration) {
+	neighbor := s.startSource(neighborSource)
+	s.runFor(warmupDuration)
+	return neighbor, neighbor.takeResults().getP99()
+}
+
+func requireProtected(t *testing.T, neighbor *source, baselineP99 time.Duration) {
+	t.Helper()
+	if actual := neighbor.takeResults(); actual.getP99() > 2*baselineP99 || actual.refusalCount > 0 {
+		t.Errorf("the neighbor had a p99 of %v and %d refusals; expected at most twice %v, and none",
+			actual.getP99(), actual.refusalCount, baselineP99)
+	}
+}
+
+// The hot partition is new to the node, as after a cutover, and its onset counts.
+func TestOverloadedPartitionIsRefusedAndItsNeighborKeepsItsLatency(t *testing.T) {
+	for name, overload := range map[string]source{"gets": hotGets, "scans": hotScans, "writes": hotWrites} {
+		t.Run(name, func(t *testing.T) {
+			runWithSeeds(t, func(t *testing.T, s *simulation) {
+				const duration = time.Minute
+				neighbor, baselineP99 := s.startNeighbor()
+				hot := s.startSource(overload)
+				s.runFor(duration)
+				requireProtected(t, neighbor, baselineP99)
+				actual := hot.takeResults()
+				if served := hot.computeServedLoad(actual, duration); served < 0.5 || actual.refusalCount == 0 {
+					t.Errorf("the hot partition used %.2f of the node, with %d refusals; expected over half, and some",
+						served, actual.refusalCount)
+				}
+			})
+		})
+	}
+}
+
+func TestIdleShareIsLent(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, s *simulation) {
+		neighbor, _ := s.startNeighbor()
+		hot := s.startSource(hotScans)
+		s.runFor(2 * time.Second)
+		neighbor.load = 0
+		s.runFor(2 * activeDuration)
+		hot.takeResults()
+		s.runFor(5 * time.Second)
+		actual := hot.takeResults()
+		if served := hot.computeServedLoad(actual, 5*time.Second); served < 0.99 || actual.refusalCount > 0 {
+			t.Errorf("a partition alone used %.2f of the node, with %d refusals; expected all, and none", served, actual.refusalCount)
+		}
+	})
+}
+
+func TestNeighborThatStartsDuringAnOverloadIsProtected(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, s *simulation) {
+		_, baselineP99 := newSimulation(0).startNeighbor()
+		s.startSource(hotScans)
+		s.runFor(10 * time.Second)
+		neighbor := s.startSource(neighborSource)
+		s.runFor(time.Second / 2) // Its first calls wait behind the backlog that it finds.
+		neighbor.takeResults()
+		s.runFor(30 * time.Second)
+		requireProtected(t, neighbor, baselineP99)
+	})
+}
+
+func TestOverloadedPartitionsGetEqualTime(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, s *simulation) {
+		const duration = 30 * time.Second
+		neighbor, baselineP99 := s.startNeighbor()
+		first, late := s.startSource(hotScans), hotGets
+		s.runFor(10 * time.Second)
+		late.partition = "late"
+		second := s.startSource(late)
+		s.runFor(10 * time.Second)
+		neighbor.takeResults()
+		first.takeResults()
+		second.takeResults()
+		s.runFor(duration)
+		requireProtected(t, neighbor, baselineP99)
+		firstLoad, secondLoad := first.computeServedLoad(first.takeResults(), duration), second.computeServedLoad(second.takeResults(), duration)
+		if math.Abs(firstLoad-secondLoad) > 0.03 || firstLoad < 0.25 {
+			t.Errorf("the partitions used %.2f and %.2f of the node; expected equal parts over a quarter", firstLoad, secondLoad)
+		}
+	})
+}
+
+func TestOtherFlowsOfAnOverloadedPartitionAreNotRefused(t *testing.T) {
+	for name, overload := range map[string]source{"reads": hotScans, "large writes": hotWrites} {
+		t.Run(name, func(t *testing.T) {
+			runWithSeeds(t, func(t *testing.T, s *simulation) {
+				s.startNeighbor()
+				s.startSource(overload)
+				s.runFor(time.Second)
+				probe := s.startSource(source{partition: "hot", kind: KindWrite, requestBytes: 50, cost: 3 * time.Millisecond, load: 0.005})
+				s.runFor(10 * time.Second)
+				if actual := probe.takeResults(); actual.refusalCount > 0 || actual.getP99() > 2*targetDelay {
+					t.Errorf("the small writes had %d refusals and a p99 of %v", actual.refusalCount, actual.getP99())
+				}
+			})
+		})
+	}
+}
+
+func TestLatencyWithAnotherCauseRefusesNoNormalTraffic(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, s *simulation) {
+		busy := hotGets
+		busy.load = 0.5
+		hot := s.startSource(busy)
+		s.startNeighbor()
+		for _, s.addedLatency = range []time.Duration{50 * time.Millisecond, 0, 20 * time.Millisecond, 0} {
+			s.runFor(2 * time.Second)
+		}
+		if refusalCount := hot.takeResults().refusalCount; refusalCount > 0 {
+			t.Errorf("%d calls were refused at the partition's normal rate", refusalCount)
+		}
+	})
+}
+
+func TestLimitRecoversFromLatencyWithAnotherCause(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, s *simulation) {
+		s.startNeighbor()
+		hot := s.startSource(hotScans)
+		s.addedLatency = 10 * time.Millisecond
+		s.runFor(30 * time.Second)
+		hot.takeResults()
+		s.runFor(10 * time.Second)
+		if served := hot.computeServedLoad(hot.takeResults(), 10*time.Second); served < 0.5 {
+			t.Errorf("the hot partition used %.2f of the node; expected over half", served)
+		}
+	})
+}
+
+func TestLimitAndShareEndAfterTheOverload(t *testing.T) {
+	s := newSimulation(0)
+	neighbor, _ := s.startNeighbor()
+	hot := s.startSource(hotScans)
+	s.runFor(time.Second)
+	if found := s.scheduler.getShare("hot"); found.limit == 0 || found.refusalCount != uint64(hot.results.refusalCount) {
+		t.Errorf("the limit is %v after %d refusals; expected a limit and %d", found.limit, found.refusalCount, hot.results.refusalCount)
+	}
+	hot.load, neighbor.load = 0, 0.001
+	s.runFor(releaseTimeout + time.Second)
+	if found := s.scheduler.getShare("hot"); found.limit != 0 || found.waitingBytes != 0 || found.kinds[KindScan].pendingUnits != 0 {
+		t.Errorf("the share is not empty: %+v", found)
+	}
+	s.runFor(shareIdleTimeout)
+	if statuses := s.scheduler.ListStatuses(); len(statuses) != 1 {
+		t.Errorf("the statuses are %+v; expected only the neighbor's", statuses)
+	}
+}
+
+func TestWaitingBytesOfAPartitionAreBounded(t *testing.T) {
+	const requestBytes = 1 << 20
+	now, limited := time.Now(), &share{}
+	limited.setLimit(now, 100)
+	waitingCount := 0
+	for range 100 {
+		if ticket, isAdmitted := limited.admitCall(now, KindWrite, requestBytes); isAdmitted && ticket.Delay > 0 {
+			waitingCount++
+		}
+	}
+	if expected := maxWaitingBytes / (requestBytes + stackBytes); waitingCount != expected {
+		t.Errorf("%d writes of %d bytes wait; expected %d", waitingCount, requestBytes, expected)
+	}
+}
+
+func TestUnknownPartitionGetsNoShare(t *testing.T) {
+	s := newSimulation(0)
+	ticket, isAdmitted := s.scheduler.Admit(s.getTime(), "unknown", KindGet, 0)
+	ticket.Finish()
+	if s.scheduler.RecordFailure("unknown", true); !isAdmitted || len(s.scheduler.ListStatuses()) != 0 {
+		t.Errorf("isAdmitted is %t, and the statuses are %+v; expected true and none", isAdmitted, s.scheduler.ListStatuses())
+	}
+}
+
+func TestOnlyReadsAndSmallWritesOfAnotherPartitionAreInteractive(t *testing.T) {
+	s := newSimulation(0)
+	load := hotWrites
+	load.load = 0.1
+	s.startSource(load)
+	neighbor, _ := s.startNeighbor()
+	if !s.scheduler.HasInteractiveNeighbor("hot") || s.scheduler.HasInteractiveNeighbor("neighbor") {
+		t.Error("expected an interactive neighbor only for the partition with large writes")
+	}
+	neighbor.load = 0
+	s.runFor(2 * activeDuration)
+	if s.scheduler.HasInteractiveNeighbor("hot") {
+		t.Error("an idle partition counts as an interactive neighbor")
+	}
+}

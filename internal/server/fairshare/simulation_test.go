@@ -1,0 +1,144 @@
+package fairshare
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	simulatedCoreCount = 4
+	// roundTrip is the part of a call's latency that uses no core.
+	roundTrip = 2 * time.Millisecond
+)
+
+// simulation is a node in virtual time whose cores take calls from one queue, in order of arrival.
+type simulation struct {
+	scheduler  *Scheduler
+	random     *rand.Rand
+	now        time.Duration
+	events     eventHeap
+	coreFreeAt [simulatedCoreCount]time.Duration
+	writeTimes map[string]time.Duration
+	// addedLatency has a cause other than the node's load.
+	addedLatency time.Duration
+}
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+type eventHeap []event
+
+func (h eventHeap) Len() int                    { return len(h) }
+func (h eventHeap) Less(first, second int) bool { return h[first].at < h[second].at }
+func (h eventHeap) Swap(first, second int)      { h[first], h[second] = h[second], h[first] }
+func (h *eventHeap) Push(value any)             { *h = append(*h, value.(event)) }
+
+func (h *eventHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+func newSimulation(seed uint64) *simulation {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), writeTimes: map[string]time.Duration{}}
+	s.scheduler = New(simulatedCoreCount, func(partition string) time.Duration {
+		defer delete(s.writeTimes, partition)
+		return s.writeTimes[partition]
+	})
+	return s
+}
+
+func (s *simulation) getTime() time.Time { return time.Unix(1e9, 0).Add(s.now) }
+
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	heap.Push(&s.events, event{s.now + delay, run})
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	end := s.now + duration
+	for len(s.events) > 0 && s.events[0].at <= end {
+		next := heap.Pop(&s.events).(event)
+		s.now = next.at
+		next.run()
+	}
+	s.now = end
+}
+
+// source sends calls with exponential intervals, and at most maxSourceCalls at once, as a client does.
+type source struct {
+	partition    string
+	kind         Kind
+	requestBytes int
+	cost         time.Duration
+	// load is the fraction of the node's capacity that it offers. It stops at 0.
+	load float64
+
+	pendingCount int
+	results      results
+}
+
+const maxSourceCalls = 256
+
+type results struct {
+	latencies    []time.Duration
+	refusalCount int
+}
+
+func (r results) getP99() time.Duration {
+	return slices.Sorted(slices.Values(r.latencies))[len(r.latencies)*99/100]
+}
+
+// takeResults returns the results since the previous call.
+func (c *source) takeResults() results {
+	defer func() { c.results = results{} }()
+	return c.results
+}
+
+// computeServedLoad returns the fraction of the node's capacity that the calls of r used over duration.
+func (c *source) computeServedLoad(r results, duration time.Duration) float64 {
+	return float64(len(r.latencies)) * float64(c.cost) / float64(duration) / simulatedCoreCount
+}
+
+func (s *simulation) startSource(c source) *source {
+	var sendNext func()
+	sendNext = func() {
+		if c.load > 0 {
+			s.sendCall(&c)
+			s.schedule(time.Duration(s.random.ExpFloat64()*float64(c.cost)/simulatedCoreCount/c.load), sendNext)
+		}
+	}
+	sendNext()
+	return &c
+}
+
+func (s *simulation) sendCall(c *source) {
+	if c.pendingCount >= maxSourceCalls {
+		return
+	}
+	ticket, isAdmitted := s.scheduler.Admit(s.getTime(), c.partition, c.kind, c.requestBytes)
+	if !isAdmitted {
+		c.results.refusalCount++
+		return
+	}
+	c.pendingCount++
+	sentAt := s.now
+	s.schedule(ticket.Delay, func() {
+		startedAt, core := s.now, slices.Index(s.coreFreeAt[:], slices.Min(s.coreFreeAt[:]))
+		s.coreFreeAt[core] = max(s.coreFreeAt[core], s.now) + c.cost
+		jitter := time.Duration(s.random.Int64N(int64(roundTrip)))
+		s.schedule(s.coreFreeAt[core]-s.now+roundTrip+jitter+s.addedLatency, func() {
+			workTime := c.cost
+			if c.kind == KindWrite {
+				s.writeTimes[c.partition], workTime = s.writeTimes[c.partition]+c.cost, 0
+			}
+			s.scheduler.RecordSuccess(s.getTime(), c.partition, c.kind, s.now-startedAt, workTime)
+			ticket.Finish()
+			c.pendingCount--
+			c.results.latencies = append(c.results.latencies, s.now-sentAt)
+		})
+	})
+}
