@@ -79,10 +79,9 @@ func (n *node) takeWriteTime(name string) time.Duration {
 
 // collectShares names the partitions with a limit first, and then those with the most refusals.
 func (c stateCollector) collectShares(w sampleWriter) {
-	statuses := slices.DeleteFunc(c.shares.ListStatuses(),
-		func(share fairshare.Status) bool { return share.Limit == 0 && share.RefusalCount == 0 })
+	statuses := c.shares.ListStatuses()
 	slices.SortFunc(statuses, func(a, b fairshare.Status) int {
-		return cmp.Or(cmp.Compare(b.Limit, a.Limit), cmp.Compare(b.RefusalCount, a.RefusalCount))
+		return cmp.Or(cmp.Compare(b.Limit, a.Limit), cmp.Compare(b.RefusalCount, a.RefusalCount), cmp.Compare(a.Partition, b.Partition))
 	})
 	for _, share := range statuses[:min(len(statuses), maxPartitionSeries)] {
 		w.add("partition_overload_refusals_total", "The partition's calls that the node has refused as overloaded.",
