@@ -39,10 +39,11 @@ type copyState struct {
 	// Until it applies that index it does not count towards the majority for later files.
 	incompleteUntil map[uint64]uint64
 	// exclusions holds the stragglers, by address.
-	exclusions map[clusterpb.PeerAddress]exclusion
-	stragglers stragglerPolicy
-	lagLimit   lagLimit
-	catchUp    catchUpProgress
+	exclusions  map[clusterpb.PeerAddress]exclusion
+	stragglers  stragglerPolicy
+	windowBlock windowBlock
+	lagLimit    lagLimit
+	catchUp     catchUpProgress
 	// isPaused is true once a pause has ended the items in flight.
 	isPaused bool
 	// proposedAt holds the items in the Applying phase.
@@ -92,7 +93,10 @@ func (m *Mover) stepCopy() {
 	}
 	m.startChanges(copyChangesInterval)
 	if m.waitReason = m.pauseForRepair(); m.waitReason == "" {
-		m.startChunks()
+		if !m.copy.windowBlock.isDraining() {
+			m.startChunks()
+		}
+		m.excludeWindowBlockers()
 	}
 }
 
@@ -249,7 +253,7 @@ func (m *Mover) finishIfApplied(item *transfer.Item) {
 		lateness, majorityDuration := m.calls.Now.Sub(proposedAt), proposedAt.Sub(item.ExportedAt)
 		for _, address := range downloaders {
 			if m.copy.stragglers.isStraggler(lateness, majorityDuration, m.session.GetReceiverSlowness(address)) {
-				m.copy.exclusions[address] = exclusion{m.calls.Now.Add(exclusionTime), m.destination.state.AppliedIndex}
+				m.excludeReceiver(address)
 			}
 		}
 		return

@@ -3,6 +3,7 @@ package mover
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -67,7 +68,7 @@ func (m *Mover) chargeRateLimit(item *transfer.Item) {
 
 // startChunks starts as many chunks as the window and the operator's rate limit allow.
 func (m *Mover) startChunks() {
-	maxChunkCount := uint64(transfer.WindowChunks)
+	maxChunkCount := uint64(math.MaxUint64)
 	if maxRate := m.move.Spec.Options.GetMaxRate(); maxRate > 0 {
 		if m.config.LogChunkCount > 0 && m.hasInlineDebt() {
 			return

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A slow replica is left behind when its download takes stragglerFactor times as long as the majority's, and at
 	// least a timeout longer. That is stragglerTimeout for a replica that is minSlowness times as slow, and falls to
-	// minStragglerTimeout for a slower one. One that is less slow sets the rate, and so is always a window behind.
+	// minStragglerTimeout for a slower one. windowBlock judges one that is less slow.
 	stragglerFactor                       = 3
 	minSlowness                           = 2
 	stragglerTimeout, minStragglerTimeout = 6 * time.Second, 2 * time.Second

@@ -11,8 +11,8 @@ import (
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-// WindowChunks is the most chunks that a session has between export and apply. Each file travels on one link to
-// each receiver, and the window must keep the other links busy while one of them is slow.
+// WindowChunks is the most chunks that a session has between their export and the end of their downloads. The window
+// must keep the other receivers busy while one of them stalls.
 const WindowChunks = 16
 
 const (
@@ -114,7 +114,7 @@ type Position struct {
 type Session struct {
 	calls  *Calls
 	config SessionConfig
-	// Items is the window, oldest first. It has at most WindowChunks chunks, and WindowChangeBatches
+	// Items is the window, oldest first. IsWindowFull bounds its chunks. It has at most WindowChangeBatches
 	// change batches that are not Done.
 	Items []*Item
 	// OnExport, if set, is called when an item's export returns.
@@ -131,11 +131,11 @@ type Session struct {
 
 	position Position
 	// exporters and receivers are the addresses that the owner considers usable now.
-	exporters, receivers []clusterpb.PeerAddress
-	exporterRetryAt      map[clusterpb.PeerAddress]time.Time
-	downloadSpeeds       speeds
-	rateUpdates          map[clusterpb.PeerAddress]rateUpdate
-	startedChunkCount    int
+	exporters, receivers              []clusterpb.PeerAddress
+	exporterRetryAt, forwarderRetryAt map[clusterpb.PeerAddress]time.Time
+	downloadSpeeds                    speeds
+	rateUpdates                       map[clusterpb.PeerAddress]rateUpdate
+	startedChunkCount                 int
 	// steppedAt is the time of the latest Step.
 	steppedAt  time.Time
 	deliveries map[deliveryKey]delivery
@@ -156,7 +156,7 @@ func NewSession(calls *Calls, config SessionConfig) *Session {
 		calls: calls, config: config, steppedAt: calls.Now,
 		downloadSpeeds: speeds{}, rateUpdates: map[clusterpb.PeerAddress]rateUpdate{},
 		exporterRetryAt: map[clusterpb.PeerAddress]time.Time{}, deliveries: map[deliveryKey]delivery{},
-		belowFloor: map[clusterpb.PeerAddress]bool{},
+		belowFloor: map[clusterpb.PeerAddress]bool{}, forwarderRetryAt: map[clusterpb.PeerAddress]time.Time{},
 	}
 }
 
@@ -183,6 +183,7 @@ func (s *Session) Step(position Position, exporters, receivers []clusterpb.PeerA
 			s.downloadSpeeds.recordProgress(stage.address, &stage.countedBytes, s.calls.GetProgress(stage.callID))
 			s.calls.FailIfStalled(stage.callID, stalledCallTimeout)
 		}
+		s.suspendSlowForwarder(item)
 		s.updateStagingRate(item)
 		s.renewStagedFiles(item)
 		if len(s.ListDownloaders(item)) == 0 {
@@ -246,7 +247,7 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 		}
 	}
 	exporter := s.selectChunkExporter()
-	if len(gaps) == 0 || s.isWindowFull() || exporter.IsZero() {
+	if len(gaps) == 0 || s.IsWindowFull() || exporter.IsZero() {
 		return nil
 	}
 	keyRange := s.getPlannedRange(gaps[0], exporter)
@@ -308,12 +309,20 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	}
 }
 
-func (s *Session) isWindowFull() bool {
-	maxChunkCount := cmp.Or(s.config.InlineChunkCount, WindowChunks)
+// IsWindowFull reports whether a chunk must end before another starts.
+func (s *Session) IsWindowFull() bool {
+	chunkCount, maxChunkCount := s.CountChunks(), cmp.Or(s.config.InlineChunkCount, WindowChunks)
 	if s.config.Priority == clusterpb.Priority_PRIORITY_REPAIR {
 		maxChunkCount = repairWindowChunks
+	} else if s.config.InlineChunkCount == 0 {
+		// A chunk that only waits to be applied, as behind a change batch, occupies no memory and no link.
+		for _, item := range s.Items {
+			if item.IsChunk() && item.Phase == Applying && item.heldFile == nil {
+				chunkCount--
+			}
+		}
 	}
-	return s.CountChunks() >= maxChunkCount || slices.ContainsFunc(s.Items, func(item *Item) bool {
+	return chunkCount >= maxChunkCount || slices.ContainsFunc(s.Items, func(item *Item) bool {
 		return item.IsChunk() && item.isDelivered && s.startedChunkCount-item.chunkNumber > maxChunksAfterOldest
 	})
 }

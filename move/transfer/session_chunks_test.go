@@ -253,3 +253,15 @@ func TestWindowDoesNotMoveFarPastOneSlowChunk(t *testing.T) {
 		t.Errorf("the window has %d chunks after the slow one; expected %d", f.CountChunks(), WindowChunks)
 	}
 }
+
+func TestChunksThatOnlyWaitToBeAppliedLeaveRoomInTheWindow(t *testing.T) {
+	f := newChunkFixture()
+	f.stepAfter(0, WindowChunks)
+	for index, export := range f.exports {
+		f.deliverChunk(export)
+		f.Items[index].Phase = Applying
+	}
+	if f.stepAfter(0, WindowChunks); f.CountChunks() != 1+maxChunksAfterOldest {
+		t.Errorf("the window has %d chunks; expected %d", f.CountChunks(), 1+maxChunksAfterOldest)
+	}
+}

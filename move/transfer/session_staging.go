@@ -80,6 +80,22 @@ func (s *Session) ListDownloaders(item *Item) []clusterpb.PeerAddress {
 	return addresses
 }
 
+// ListBlockers returns the receivers that are still staging a committed item, for the oldest such item. It omits those that
+// wait for a slow forwarder.
+func (s *Session) ListBlockers() (addresses []clusterpb.PeerAddress) {
+	for _, item := range s.Items {
+		for _, stage := range item.stages {
+			if item.Index != 0 && s.calls.IsOutstanding(stage.callID) && !s.isSlowForwarder(stage.sender) {
+				addresses = append(addresses, stage.address)
+			}
+		}
+		if len(addresses) > 0 {
+			break
+		}
+	}
+	return addresses
+}
+
 // measureReceivers takes the time since the previous step.
 func (s *Session) measureReceivers(elapsed time.Duration) {
 	for _, address := range s.receivers {

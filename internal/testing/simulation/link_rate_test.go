@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -60,6 +61,86 @@ func TestOppositeMovesFillTheDisks(t *testing.T) {
 			if rate < 0.85*profile.diskBytesPerSecond/2 {
 				t.Error("expected 85% of half of the disk's rate")
 			}
+		}
+	})
+}
+
+// stallPeriodically pauses the node for duration once in each period, until the returned function is called.
+func (n *node) stallPeriodically(duration, period time.Duration) (stop func()) {
+	isStopped := false
+	var stall func()
+	stall = func() {
+		if !isStopped {
+			n.pauseProcess()
+			n.schedule(duration, n.resumeProcess)
+			n.schedule(period, stall)
+		}
+	}
+	stall()
+	return func() { isStopped = true }
+}
+
+// listNodeFaults returns functions that start a fault, and return one that ends it.
+func listNodeFaults() map[string]func(*node) func() {
+	faults := map[string]func(*node) func(){
+		"down":           func(n *node) func() { n.crashProcess(true); return n.startProcess },
+		"stalls for 15%": func(n *node) func() { return n.stallPeriodically(300*time.Millisecond, 2*time.Second) },
+		"stalls for 40%": func(n *node) func() { return n.stallPeriodically(400*time.Millisecond, time.Second) },
+	}
+	for _, divisor := range []float64{1.4, 30} {
+		faults[fmt.Sprintf("disk %g times as slow", divisor)] = func(n *node) func() {
+			n.rateDivisor = divisor
+			return func() { n.rateDivisor = 1 }
+		}
+		faults[fmt.Sprintf("sends %g times as slow", divisor)] = func(n *node) func() {
+			n.sendBytesPerSecond = n.linkBytesPerSecond / divisor
+			return func() { n.sendBytesPerSecond = 0 }
+		}
+	}
+	return faults
+}
+
+func TestMoveKeepsFourFifthsOfItsRateAroundAnyFollower(t *testing.T) {
+	for profileName, profile := range profiles {
+		for side, role := range map[string]int{"source": 1, "destination": groupSize + 1} {
+			for faultName, startFault := range listNodeFaults() {
+				t.Run(fmt.Sprintf("%s/%s/%s", profileName, side, faultName), func(t *testing.T) {
+					if t.Parallel(); testing.Short() && profileName == "fast" {
+						t.Skip("-short: the profile has four times the chunks")
+					}
+					runScenario(t, newLinkConfig(profile, 1, 90*time.Second), 100*time.Millisecond, func(s *simulation) {
+						move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+						s.runFor(4 * time.Second)
+						endFault := startFault(s.getNodeByRole(role))
+						share := s.measureCopyRate(move, 30*time.Second) / profile.diskBytesPerSecond
+						endFault()
+						if t.Logf("the move has kept %.2f of the disk's rate", share); share < 0.8 {
+							t.Error("expected 0.8")
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// After one stall, a replica stays a window behind the others, and costs nothing.
+func TestStallAndLaterLowerRateLeaveNoReplicaBehind(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newLinkConfig(profiles["reference"], 1, 90*time.Second), 100*time.Millisecond, func(s *simulation) {
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.runFor(4 * time.Second)
+		follower := move.destination.listFollowers()[0]
+		follower.rateDivisor = 1000
+		s.runFor(1300 * time.Millisecond)
+		follower.rateDivisor = 1
+		s.runFor(20 * time.Second)
+		for _, n := range move.destination.nodes {
+			n.rateDivisor = 2
+		}
+		s.waitForCommit(move, 3*time.Minute)
+		if s.counts["incremental repair"] > 0 || len(move.source.getLeader().catalog.GetMove(move.spec.Id).GetLeftBehindNodeIds()) > 0 {
+			s.failf("%v was left behind", follower)
 		}
 	})
 }
