@@ -11,7 +11,8 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
-const movePollInterval = 100 * time.Millisecond
+// WaitForMove polls after an eighth of its wait so far, within these limits.
+const minMovePollInterval, maxMovePollInterval = 10 * time.Millisecond, 100 * time.Millisecond
 
 // Admin returns the administration API, routed to the control group's leader. Calls are repeated
 // after an unknown outcome, except AcceptRestore of group 0. To make that safe, an empty request_id gets a random
@@ -70,7 +71,7 @@ func runInSequence(ctx context.Context, template call, request sequencedRequest)
 func (c *Client) WaitForMove(
 	ctx context.Context, id uint64, onProgress func(*bulkmoverpb.Move),
 ) (*bulkmoverpb.Move, error) {
-	for {
+	for startedAt := time.Now(); ; {
 		move, err := c.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
 		if err != nil {
 			return nil, err
@@ -81,7 +82,8 @@ func (c *Client) WaitForMove(
 		if HasEnded(move) {
 			return move, nil
 		}
-		if err := notify.Sleep(ctx, movePollInterval); err != nil {
+		interval := min(max(time.Since(startedAt)/8, minMovePollInterval), maxMovePollInterval)
+		if err := notify.Sleep(ctx, interval); err != nil {
 			return nil, err
 		}
 	}

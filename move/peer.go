@@ -71,6 +71,9 @@ func (s peerService) TransferLeader(
 func (s peerService) GetOutgoingMove(
 	ctx context.Context, request *clusterpb.GetOutgoingMoveRequest,
 ) (*clusterpb.GetOutgoingMoveResponse, error) {
+	if request.WaitMs > 0 {
+		s.waitForMoveEnd(ctx, request.MoveId, time.Duration(min(request.WaitMs, maxWatchWaitMs))*time.Millisecond)
+	}
 	if request.RequireLeader {
 		if err := s.config.Group.ConfirmLeader(ctx); err != nil {
 			return nil, err
@@ -92,6 +95,18 @@ func (s peerService) GetOutgoingMove(
 		}
 	}
 	return response, nil
+}
+
+func (s peerService) waitForMoveEnd(ctx context.Context, id uint64, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = s.WaitUntil(ctx, func() (hasEnded bool) {
+		s.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+			move := current.GetMove(id)
+			hasEnded = move.GetDelivered() || move.GetDecision() == catalog.Aborted
+		})
+		return hasEnded
+	})
 }
 
 func (s peerService) GetDigestSamples(

@@ -1130,8 +1130,10 @@ type GetOutgoingMoveRequest struct {
 	RequireLeader bool `protobuf:"varint,2,opt,name=require_leader,json=requireLeader,proto3" json:"require_leader,omitempty"`
 	// Requests reaches_majority.
 	ProbesDestination bool `protobuf:"varint,3,opt,name=probes_destination,json=probesDestination,proto3" json:"probes_destination,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Delays the answer for up to this long, until the move is aborted or its commit is delivered.
+	WaitMs        uint64 `protobuf:"varint,170,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOutgoingMoveRequest) Reset() {
@@ -1183,6 +1185,13 @@ func (x *GetOutgoingMoveRequest) GetProbesDestination() bool {
 		return x.ProbesDestination
 	}
 	return false
+}
+
+func (x *GetOutgoingMoveRequest) GetWaitMs() uint64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
 }
 
 type GetOutgoingMoveResponse struct {
@@ -2914,11 +2923,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rrelayed_group\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\frelayedGroup\x12?\n" +
 	"\bprogress\x18P \x01(\v2#.bulkmover.cluster.v1.GroupProgressR\bprogress\"9\n" +
 	"\x19DescribePartitionsRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\"\x87\x01\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"\xa1\x01\n" +
 	"\x16GetOutgoingMoveRequest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12%\n" +
 	"\x0erequire_leader\x18\x02 \x01(\bR\rrequireLeader\x12-\n" +
-	"\x12probes_destination\x18\x03 \x01(\bR\x11probesDestination\"\xd9\x01\n" +
+	"\x12probes_destination\x18\x03 \x01(\bR\x11probesDestination\x12\x18\n" +
+	"\await_ms\x18\xaa\x01 \x01(\x04R\x06waitMs\"\xd9\x01\n" +
 	"\x17GetOutgoingMoveResponse\x126\n" +
 	"\x04move\x18\x01 \x01(\v2\".bulkmover.cluster.v1.OutgoingMoveR\x04move\x126\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1a.bulkmover.v1.MoveProgressR\bprogress\x12#\n" +

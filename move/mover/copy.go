@@ -91,13 +91,22 @@ func (m *Mover) stepCopy() {
 		m.stepCatchUp()
 		return
 	}
-	m.startChanges(copyChangesInterval)
+	m.startChanges(m.selectCopyChangesInterval())
 	if m.waitReason = m.pauseForRepair(); m.waitReason == "" {
 		if !m.copy.windowBlock.isDraining() {
 			m.startChunks()
 		}
 		m.excludeWindowBlockers()
 	}
+}
+
+// selectCopyChangesInterval is short near the end of the copy, because the cutover waits for the changes that are left.
+func (m *Mover) selectCopyChangesInterval() time.Duration {
+	copiedBytes, totalBytes := m.getCopiedAndTotalBytes()
+	if float64(totalBytes-copiedBytes) < m.meter.getRates().copied*copyChangesInterval.Seconds() {
+		return holdChangesInterval
+	}
+	return copyChangesInterval
 }
 
 // stepWindow advances the items in flight. It returns false until the checkpoint is known.

@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 const (
 	minMovePollInterval = 100 * time.Millisecond
 	maxMovePollInterval = time.Second
+	endWatchDuration    = time.Second
 	// The moves with more than both imminentEndSeconds and imminentEndBytes left share maxProgressPollsPerSecond.
 	imminentEndSeconds        = 3
 	imminentEndBytes          = 64 << 20
@@ -28,6 +31,8 @@ type moveTracker struct {
 	source, destination *group
 	// wakeup signals a change to the record.
 	wakeup chan struct{}
+	// isWatchingEnd is true during a call of watchForEnd, and for good once one has seen the end.
+	isWatchingEnd atomic.Bool
 	// copyRate is used only by the tracker's goroutine.
 	copyRate copyRateMeter
 
@@ -74,10 +79,36 @@ func (s *session) runTracker(tracker *moveTracker) {
 				"source_group", tracker.source.id, "error", err)
 		}
 		previousError = err
-		if notify.WaitForWakeup(s.ctx, tracker.wakeup, s.getPollInterval(tracker, record)) != nil {
+		interval := s.getPollInterval(tracker, record)
+		if err == nil && ownership.IsRunning(record) && !record.Move.Options.Paused && !record.Move.Options.HoldCutover {
+			s.watchForEnd(tracker)
+		}
+		if notify.WaitForWakeup(s.ctx, tracker.wakeup, interval) != nil {
 			return
 		}
 	}
+}
+
+// watchForEnd wakes tracker if its move ends within endWatchDuration, so that the acknowledgement waits for no poll.
+// A source of the previous release answers at once.
+func (s *session) watchForEnd(tracker *moveTracker) {
+	s.mutex.RLock()
+	isDistant := isEndDistant(tracker.progress)
+	s.mutex.RUnlock()
+	if isDistant || !tracker.isWatchingEnd.CompareAndSwap(false, true) {
+		return
+	}
+	s.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, endWatchDuration+pollTimeout)
+		defer cancel()
+		response, _ := tracker.source.leader.GetOutgoingMove(ctx,
+			&clusterpb.GetOutgoingMoveRequest{MoveId: tracker.id, WaitMs: uint64(endWatchDuration.Milliseconds())})
+		if move := response.GetMove(); move.GetDelivered() || move.GetDecision() == catalog.Aborted {
+			notify.Wake(tracker.wakeup)
+		} else {
+			tracker.isWatchingEnd.Store(false)
+		}
+	})
 }
 
 // getPollInterval is short for a move that may end soon, since a poll delays its acknowledgement.
