@@ -71,26 +71,33 @@ func (c *limitedConnection) getLinkBytes(duration time.Duration) int {
 	return int(duration.Seconds() * float64(c.injector.profile.networkBytesPerSecond))
 }
 
+func (c *limitedConnection) getSegmentBytes() int {
+	if c.getLinkBytes(maxSegmentDuration) >= largeSegmentBytes {
+		return largeSegmentBytes
+	}
+	return segmentBytes
+}
+
 func (c *limitedConnection) getQueueLimitBytes() int {
 	return max(minConnectionQueueBytes, c.getLinkBytes(connectionQueueDuration))
 }
 
 func (c *limitedConnection) receiveSegments(input io.Reader) error {
 	limitBytes := c.getQueueLimitBytes() + c.getLinkBytes(c.link.delay)
-	buffer := segmentBuffers.Get().(*segmentBuffer)
+	buffer := takeSegmentBuffer(c.getSegmentBytes())
 	for {
 		if _, err := c.inbound.waitForSpace(limitBytes); err != nil {
 			return err
 		}
-		byteCount, err := input.Read(buffer[:])
+		byteCount, err := input.Read(*buffer)
 		if byteCount > 0 {
 			delay := c.link.delay + c.injector.faults.Load().NetworkDelay
 			dueAt := c.link.ingress.reserve(time.Now(), int64(byteCount)).completesAt.Add(delay)
-			if byteCount < minPooledBytes {
-				c.inbound.pushSegment(copySegment(buffer[:byteCount], dueAt))
+			if byteCount < len(*buffer)/4 {
+				c.inbound.pushSegment(copySegment((*buffer)[:byteCount], dueAt))
 			} else {
-				c.inbound.pushSegment(segment{data: buffer[:byteCount], buffer: buffer, dueAt: dueAt})
-				buffer = segmentBuffers.Get().(*segmentBuffer)
+				c.inbound.pushSegment(segment{data: (*buffer)[:byteCount], buffer: buffer, dueAt: dueAt})
+				buffer = takeSegmentBuffer(len(*buffer))
 			}
 		}
 		if err != nil {
@@ -170,7 +177,7 @@ func (c *limitedConnection) Write(data []byte) (byteCount int, err error) {
 	if limit := c.injector.faults.Load().MaxPeerWriteBytes; limit > 0 && len(data) > limit && c.link.peer != nil {
 		c.hasOversizedWrite.Store(true)
 	}
-	for part := range slices.Chunk(data, segmentBytes) {
+	for part := range slices.Chunk(data, c.getSegmentBytes()) {
 		isEmpty, err := c.outbound.waitForSpace(c.getQueueLimitBytes())
 		if err != nil {
 			return byteCount, err

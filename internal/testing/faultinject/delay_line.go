@@ -9,31 +9,46 @@ import (
 const (
 	// segmentBytes is the unit of scheduling, as in TCP segmentation offload: 0.2 ms at 2.5 Gbit/s.
 	segmentBytes = 64 << 10
+	// largeSegmentBytes replaces it on a link that transfers as much in maxSegmentDuration. Each segment costs a
+	// wake-up at both ends (journal/benchmark-method.md).
+	largeSegmentBytes  = 4 * segmentBytes
+	maxSegmentDuration = 250 * time.Microsecond
 	// minPooledBytes keeps a segment's memory within four times its length.
 	minPooledBytes = segmentBytes / 4
 	// segmentOverheadBytes approximates the memory of a segment beyond its data.
 	segmentOverheadBytes = 64
 )
 
-type segmentBuffer [segmentBytes]byte
+// segmentBuffers holds a pool of *[]byte for each segment size.
+var segmentBuffers = map[int]*sync.Pool{segmentBytes: {}, largeSegmentBytes: {}}
 
-var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
+func takeSegmentBuffer(sizeBytes int) *[]byte {
+	if buffer, isPooled := segmentBuffers[sizeBytes].Get().(*[]byte); isPooled {
+		return buffer
+	}
+	buffer := make([]byte, sizeBytes)
+	return &buffer
+}
 
 // segment is a part of a byte stream that must not be delivered before dueAt.
 type segment struct {
 	data []byte
 	// buffer backs data; nil if data is not pooled.
-	buffer *segmentBuffer
+	buffer *[]byte
 	dueAt  time.Time
 }
 
-// copySegment copies data, which is at most segmentBytes long.
+// copySegment copies data, which is at most largeSegmentBytes long.
 func copySegment(data []byte, dueAt time.Time) segment {
 	if len(data) < minPooledBytes {
 		return segment{data: bytes.Clone(data), dueAt: dueAt}
 	}
-	buffer := segmentBuffers.Get().(*segmentBuffer)
-	return segment{data: buffer[:copy(buffer[:], data)], buffer: buffer, dueAt: dueAt}
+	sizeBytes := segmentBytes
+	if len(data) > segmentBytes {
+		sizeBytes = largeSegmentBytes
+	}
+	buffer := takeSegmentBuffer(sizeBytes)
+	return segment{data: (*buffer)[:copy(*buffer, data)], buffer: buffer, dueAt: dueAt}
 }
 
 // delayLine is a FIFO queue of segments between one producer and one consumer.
@@ -96,7 +111,7 @@ func (l *delayLine) consumeBytes(byteCount int) []byte {
 	l.sizeBytes -= byteCount
 	if len(first.data) == 0 {
 		if first.buffer != nil {
-			segmentBuffers.Put(first.buffer)
+			segmentBuffers[len(*first.buffer)].Put(first.buffer)
 		}
 		*first = segment{}
 		l.segments = l.segments[1:]

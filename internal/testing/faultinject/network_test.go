@@ -58,8 +58,14 @@ func startTransfer(sender, receiver net.Conn) chan error {
 }
 
 func TestConnectionDeliversEveryByteWrittenBeforeClose(t *testing.T) {
-	caller, callee := newTestInjector(t, Config{NodeID: 1, Profile: "slow"}), newTestInjector(t,
-		Config{NodeID: 4, Group: 1, Profile: "slow"})
+	for _, profile := range []string{"slow", "fast"} { // They differ in their segment size.
+		t.Run(profile, func(t *testing.T) { checkDelivery(t, profile) })
+	}
+}
+
+func checkDelivery(t *testing.T, profile string) {
+	caller, callee := newTestInjector(t, Config{NodeID: 1, Profile: profile}), newTestInjector(t,
+		Config{NodeID: 4, Group: 1, Profile: profile})
 	dialed, accepted := connectTo(t, callee, caller)
 	expected := make([]byte, 8<<20)
 	source := rand.NewChaCha8([32]byte{1})
