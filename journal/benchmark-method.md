@@ -76,3 +76,4 @@ wait for the cluster's paced read-back and rescan. `--cleanup-timeout 0` omits t
 
 - The roofline on separate machines is the profile's limit, and not the rate at which plain streams double the p99.
 - The kernel counts no bytes written to files in memory, so write amplification needs a real disk.
+- The runs of one command share their data; only their traffic is new. New data for each run takes one command for each.

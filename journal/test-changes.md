@@ -220,3 +220,7 @@ This is a model-labelled review, by a model that wrote none of them.
 
 With its fix disabled, a test failed for each of these: the export's snapshot, the outdated exporter, the record check, the check of a write's inputs, the cluster ID,
 the directory mode, and the group token.
+
+## The `fast` profile
+
+Two tests of validation, in `faultinject` and `benchmark`, used `fast` as the name of an unknown profile. They now use `rapid`, and check the same.
