@@ -34,6 +34,10 @@ type connection struct {
 	oneWayDelay, roundTrip recentMinimum
 	// roundTripNanoseconds passes the lowest round trip to the goroutine that writes grants.
 	roundTripNanoseconds atomic.Int64
+	// acceptsDelays is from the sender's response. unreportedDelay is then the queueing delay of the latest block
+	// until a grant has carried it, and otherwise nil.
+	acceptsDelays   bool
+	unreportedDelay atomic.Pointer[time.Duration]
 }
 
 // recentMinimum is the lowest sample of the latest one to two minimumWindow. The zero value has none.
@@ -59,7 +63,20 @@ func (c *connection) recordArrival(grantedAt time.Time, senderClock time.Duratio
 	oneWayDelay := now.Sub(clockOrigin) - senderClock
 	queueingDelay = oneWayDelay - c.oneWayDelay.addSample(now, oneWayDelay)
 	c.roundTripNanoseconds.Store(int64(c.roundTrip.addSample(now, now.Sub(grantedAt))))
+	if c.acceptsDelays {
+		c.unreportedDelay.Store(&queueingDelay)
+	}
 	return queueingDelay
+}
+
+// writeGrant also reports the latest delay, from which the sender measures its link.
+func (c *connection) writeGrant(blockBytes int) error {
+	delay := noDelay
+	if unreported := c.unreportedDelay.Swap(nil); unreported != nil {
+		delay = *unreported
+	}
+	_, err := c.Write(encodeGrant(blockBytes, delay))
+	return err
 }
 
 // connectionPool keeps connections between files, which saves a handshake and TCP's slow start for each.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -18,13 +17,10 @@ import (
 )
 
 const (
-	// A block holds about blockDuration of the receiver's rate, from minBlockBytes to maxBlockBytes. Smaller ones
-	// delay a foreground packet less, but cost more wake-ups.
-	blockDuration = 4 * time.Millisecond
 	minBlockBytes = 32 << 10
 	// The windows of a node's downloads together hold windowFactor times what its rate delivers in a round trip
 	// plus windowSlack. Some downloads are always waiting for their sender.
-	windowFactor = 3
+	windowFactor = 1.5
 	windowSlack  = 4 * time.Millisecond
 	// maxWindowBlocks bounds the blocks of one file between their grant and their write.
 	maxWindowBlocks = 64
@@ -149,6 +145,7 @@ func (d *download) receiveOnConnection(
 		})
 		response := &clusterpb.ReadFileResponse{}
 		err = timeout.runWait(func() error { return c.readMessage(response) })
+		c.acceptsDelays = response.AcceptsDelays
 		if isAnswered = err == nil; response.Refusal != "" {
 			err = errors.New(response.Refusal)
 		}
@@ -212,7 +209,7 @@ func (d *download) grantBlocks(
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if _, err := c.Write(encodeGrant(blockBytes)); err != nil {
+		if err := c.writeGrant(blockBytes); err != nil {
 			return err
 		}
 		offset += uint64(blockBytes)
@@ -220,12 +217,11 @@ func (d *download) grantBlocks(
 	return nil
 }
 
-// selectSizes returns the size of the next block, which is a power of two, the most bytes between grant and
+// selectSizes returns the size of the next block, the most bytes between grant and
 // arrival, and the most between grant and write.
 func (d *download) selectSizes(c *connection, link *link) (blockBytes int, linkBytes, windowBytes uint64) {
 	rate, linkBytes := d.service.config.Budget.GetReceiveRate(d.request), link.getShareBytes()
-	blockBytes = 1 << (bits.Len(
-		uint(min(max(rate*blockDuration.Seconds(), minBlockBytes), maxBlockBytes, float64(linkBytes)))) - 1)
+	blockBytes = pacing.SelectWriteBytes(d.pacer, int(min(linkBytes/minBlockBytes*minBlockBytes, maxBlockBytes)))
 	delay := time.Duration(c.roundTripNanoseconds.Load()) + windowSlack
 	totalBytes := min(windowFactor*rate*delay.Seconds(), float64(d.service.receiveMemoryBytes))
 	if d.request.Priority == clusterpb.Priority_PRIORITY_CUTOVER {
@@ -252,6 +248,7 @@ func (d *download) readBlocks(
 			}
 			delay := c.recordArrival(expected.grantedAt, time.Duration(binary.BigEndian.Uint64(header)))
 			link.recordDelay(time.Now(), expected.sizeBytes, delay)
+			d.service.config.Budget.RecordReceiveDelay(delay)
 			_, err := io.ReadFull(c.reader, b.data)
 			return err
 		})

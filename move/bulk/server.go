@@ -80,7 +80,7 @@ func (s *Service) serveRequest(ctx context.Context, connection stream, onProgres
 		return err
 	}
 	defer file.Close()
-	if err := connection.writeMessage(&clusterpb.ReadFileResponse{}); err != nil {
+	if err := connection.writeMessage(&clusterpb.ReadFileResponse{AcceptsDelays: true}); err != nil {
 		return err
 	}
 	if _, err := io.CopyN(io.Discard, file, int64(request.Offset)); err != nil {
@@ -90,9 +90,12 @@ func (s *Service) serveRequest(ctx context.Context, connection stream, onProgres
 	defer sendBuffers.Put(buffer)
 	pacer := s.config.Budget.NewSendPacer(request)
 	for offset := request.Offset; offset < request.File.Size; onProgress() {
-		blockBytes, err := readGrant(connection.reader, request.File.Size-offset)
+		blockBytes, delay, err := readGrant(connection.reader, request.File.Size-offset)
 		if err != nil {
 			return err
+		}
+		if delay != noDelay {
+			s.config.Budget.RecordSendDelay(delay)
 		}
 		encoded := buffer[:blockHeaderBytes+blockBytes]
 		if _, err := io.ReadFull(file, encoded[blockHeaderBytes:]); err != nil {

@@ -400,7 +400,7 @@ func FuzzServeRequest(f *testing.F) {
 	for _, sizes := range [][]int{{1000}, {1, 999}, {0}, {1001}, {maxBlockBytes + 1}} {
 		input := bytes.Clone(request)
 		for _, sizeBytes := range sizes {
-			input = append(input, encodeGrant(sizeBytes)...)
+			input = append(input, encodeGrant(sizeBytes, noDelay)...)
 		}
 		f.Add(input)
 	}

@@ -18,8 +18,12 @@ const (
 	maxBlockBytes = 256 << 10
 	// maxMessageBytes bounds a ReadFileRequest or ReadFileResponse.
 	maxMessageBytes = 16 << 10
-	// A grant is a block's size, as a big-endian uint32.
-	grantBytes = 4
+	// A grant is a big-endian uint32. Its low grantSizeBits are a block's size. If the sender accepts delays, the others
+	// may hold 1 plus the queueing delay of the latest block, in units of grantDelayUnit.
+	grantBytes, grantSizeBits = 4, 20
+	grantDelayUnit            = 50 * time.Microsecond
+	// noDelay stands for a grant without a delay.
+	noDelay = -grantDelayUnit
 	// A block begins with the sender's clock in nanoseconds, as a big-endian uint64.
 	blockHeaderBytes = 8
 )
@@ -28,21 +32,23 @@ const (
 var clockOrigin = time.Now()
 
 // encodeGrant returns the message that permits the sender to send the next block.
-func encodeGrant(blockBytes int) []byte {
-	return binary.BigEndian.AppendUint32(nil, uint32(blockBytes))
+func encodeGrant(blockBytes int, delay time.Duration) []byte {
+	delayUnits := min(delay/grantDelayUnit+1, 1<<(32-grantSizeBits)-1)
+	return binary.BigEndian.AppendUint32(nil, uint32(delayUnits)<<grantSizeBits|uint32(blockBytes))
 }
 
 // readGrant refuses a block that is empty, or larger than maxBlockBytes or remainingBytes.
-func readGrant(reader io.Reader, remainingBytes uint64) (blockBytes int, err error) {
+func readGrant(reader io.Reader, remainingBytes uint64) (blockBytes int, delay time.Duration, err error) {
 	var encoded [grantBytes]byte
 	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
-		return 0, err
+		return 0, noDelay, err
 	}
-	sizeBytes := binary.BigEndian.Uint32(encoded[:])
+	grant := binary.BigEndian.Uint32(encoded[:])
+	sizeBytes := grant & (1<<grantSizeBits - 1)
 	if limit := min(maxBlockBytes, remainingBytes); sizeBytes == 0 || uint64(sizeBytes) > limit {
-		return 0, fmt.Errorf("a grant is for %d bytes; expected 1 to %d", sizeBytes, limit)
+		return 0, noDelay, fmt.Errorf("a grant is for %d bytes; expected 1 to %d", sizeBytes, limit)
 	}
-	return int(sizeBytes), nil
+	return int(sizeBytes), time.Duration(grant>>grantSizeBits)*grantDelayUnit + noDelay, nil
 }
 
 // stream is either end of a connection. One goroutine at a time may read, and one may write.

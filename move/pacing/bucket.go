@@ -6,14 +6,18 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 const (
-	// burstDuration is the credit that an idle bucket keeps. It covers the delay of a timer or of a busy machine.
-	burstDuration = 10 * time.Millisecond
+	// burstDuration is the credit that a device's idle bucket keeps. It covers the resolution of Go's timers, and is also the
+	// longest queue that a burst builds at the device.
+	burstDuration = 1500 * time.Microsecond
+	// lateTimerBurstDuration is the same for a rate that is no device's limit, and must hold on a busy machine too.
+	lateTimerBurstDuration = 10 * time.Millisecond
 	// A waiter this old goes first, so that no stream is silent long enough to time out.
 	starvationTimeout = time.Second
 	// maxSurplusDuration bounds how long a job's bytes above its minimum rate count towards that rate.
@@ -24,13 +28,13 @@ const (
 // stream first. Files therefore finish one after another, not all at once, and the window refills
 // evenly. A job whose share is below its minimum rate gets the difference in addition.
 type bucket struct {
-	// sharesAmongStreams admits a job's streams in turn instead, which spreads its bytes over all of its peers.
-	sharesAmongStreams bool
+	// blockBytes is the size of a block or a write, or 0 for any.
+	blockBytes atomic.Int64
+	// burst is the credit that the bucket keeps while it is idle.
+	burst time.Duration
 
 	mutex          sync.Mutex
 	bytesPerSecond float64
-	// groupBytesPerSecond is the limit that the group's latency sets, or 0. It selects the size of a write.
-	groupBytesPerSecond float64
 	// nextAt is when the bytes admitted so far are within the rate.
 	nextAt time.Time
 	// resumeAt is the end of the latest pause.
@@ -64,7 +68,7 @@ type waiter struct {
 }
 
 func newBucket(bytesPerSecond float64) *bucket {
-	b := &bucket{bytesPerSecond: bytesPerSecond, turns: map[uint64]uint64{}, dueAt: map[uint64]time.Time{}}
+	b := &bucket{burst: lateTimerBurstDuration, bytesPerSecond: bytesPerSecond, turns: map[uint64]uint64{}, dueAt: map[uint64]time.Time{}}
 	b.timer = time.AfterFunc(time.Hour, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
@@ -125,15 +129,13 @@ func (b *bucket) admitWaitersLocked() {
 			return
 		}
 		if regularAt := b.getRegularTimeLocked(); !regularAt.After(now) {
-			b.nextAt = addTransferTime(regularAt, now, next.byteCount, b.bytesPerSecond)
+			b.nextAt = addTransferTime(regularAt, now.Add(-b.burst), next.byteCount, b.bytesPerSecond)
 		}
 		if next.minBytesPerSecond > 0 && b.dueAt[next.jobID].Sub(now) < maxSurplusDuration {
-			b.dueAt[next.jobID] = addTransferTime(b.dueAt[next.jobID], now, next.byteCount, next.minBytesPerSecond)
+			b.dueAt[next.jobID] = addTransferTime(b.dueAt[next.jobID], now.Add(-lateTimerBurstDuration), next.byteCount, next.minBytesPerSecond)
 		}
 		b.lastSequence++
-		if b.turns[next.jobID] = b.lastSequence; b.sharesAmongStreams {
-			next.sequence = b.lastSequence
-		}
+		b.turns[next.jobID] = b.lastSequence
 		b.admittedBytes += next.byteCount
 		b.removeWaiterLocked(next)
 		close(next.admitted)
@@ -169,8 +171,9 @@ func (b *bucket) selectWaiterLocked(now time.Time) (next *waiter, admitAt time.T
 }
 
 // addTransferTime returns when byteCount more bytes are within a rate that the earlier ones meet at endsAt.
-func addTransferTime(endsAt, now time.Time, byteCount int, bytesPerSecond float64) time.Time {
-	if earliest := now.Add(-burstDuration); endsAt.Before(earliest) {
+// Time before earliest gives no credit.
+func addTransferTime(endsAt, earliest time.Time, byteCount int, bytesPerSecond float64) time.Time {
+	if endsAt.Before(earliest) {
 		endsAt = earliest
 	}
 	return endsAt.Add(time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second)))
@@ -210,6 +213,6 @@ func (b *bucket) takeUsage() int {
 	if len(b.waiters) == 0 {
 		clear(b.turns)
 	}
-	maps.DeleteFunc(b.dueAt, func(_ uint64, dueAt time.Time) bool { return time.Since(dueAt) > burstDuration })
+	maps.DeleteFunc(b.dueAt, func(_ uint64, dueAt time.Time) bool { return time.Since(dueAt) > lateTimerBurstDuration })
 	return admittedBytes
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"runtime"
 	"sync"
 	"time"
 
@@ -20,14 +21,23 @@ const (
 	// compactionBytesPerSecond spreads out the compactions of stores that are not behind. One can rewrite
 	// hundreds of megabytes, which at the full rate raises latency as much as a move does.
 	compactionBytesPerSecond = 12 << 20
-	// deletionBytesPerSecond paces the removal of files, which moves no data.
-	deletionBytesPerSecond = 512 << 20
+	// The removal of files moves no data. It gets deletionFactor times the disk's limit, and at least minDeletionBytesPerSecond.
+	deletionFactor, minDeletionBytesPerSecond = 2, 512 << 20
+	// receiveHeadroom lets blocks arrive faster than the disk's limit, so that the disk never waits for one. The
+	// windows of the downloads then hold the grants to its rate.
+	receiveHeadroom = 1.1
+	// A limit counts as what sets the rate from limitingShare of it.
+	limitingShare = 0.85
+	// logTicks is the interval of the debug log's line with all limits.
+	logTicks = 5
+	// During bulk work, Run wakes every heartbeatInterval. A delay of minProcessStall shows that the process has stalled.
+	heartbeatInterval, minProcessStall = 5 * time.Millisecond, 4 * time.Millisecond
 )
 
 // Signal is a kind of foreground request.
 type Signal int
 
-// The signals that the controller protects.
+// The signals that the guard protects.
 const (
 	ReadLatency Signal = iota
 	WriteLatency
@@ -38,42 +48,43 @@ func (s Signal) String() string { return [...]string{"read latency", "write late
 
 // Config configures a Budget.
 type Config struct {
-	// FixedBytesPerSecond replaces the controller if it is not 0. A fixed rate is steadier, but is
+	// FixedBytesPerSecond replaces all measured limits if it is not 0. A fixed rate is steadier, but is
 	// wrong whenever the hardware or the traffic differs from what it was chosen for. Use it to
-	// measure the controller, or where latency does not matter. See journal/pacing.md.
+	// measure the pacing, or where latency does not matter. See journal/pacing.md.
 	FixedBytesPerSecond uint64
-	// WithoutCapacity leaves only the comparison with pauses, and WithoutPauses only the limit of each node's
-	// disk. The first needs no measurement of queues but misses a disk's cap, and the second saves the time of
-	// the pauses but misses any harm to the CPU. Use them only to measure either half. See journal/pacing.md.
-	WithoutCapacity, WithoutPauses bool
-	Logger                         *slog.Logger
+	// Hints are the result of GetHints in an earlier process, or nil.
+	Hints  Hints
+	Logger *slog.Logger
 }
 
 // Budget paces all of a node's bulk work. It is safe for concurrent use.
 type Budget struct {
 	config                         Config
-	writes, reads, sends, receives *resource
+	writes, reads, sends, receives *device
 	disk                           *diskQueue
-	syncBackoff                    syncBackoff
-	// These have constant rates.
+	readStalls                     stallMeter
+	sendDelays, receiveDelays      delayMeter
+	// cpuSlots has an element for each scan that is running.
+	cpuSlots             chan struct{}
 	deletion, compaction *bucket
 
-	// latencyMutex guards clock and latencies. It is ordered after mutex.
-	latencyMutex sync.Mutex
-	clock        groupClock
-	latencies    latencyHistory
+	// latencyMutex guards clock, input and measuredPause. It is ordered after mutex.
+	latencyMutex  sync.Mutex
+	clock         groupClock
+	input         guardInput
+	measuredPause pause
 
 	mutex sync.Mutex
-	// controller is in use while no other member leads.
-	controller groupController
-	// diskCapacity limits writes. It stays unmeasured if config.WithoutCapacity is set.
-	diskCapacity capacity
+	// guard is in use while no other member leads.
+	guard *guard
 	// report is replaced, never modified.
 	report *clusterpb.PacingReport
 	peers  map[uint64]peerReport
-	// tickStartedAt is the time of the latest step, and isPaused describes the tick that began then.
-	tickStartedAt time.Time
-	isPaused      bool
+	// tick began at tickStartedAt. The current sample of the devices began at sampleStartedAt.
+	tick                           int64
+	tickStartedAt, sampleStartedAt time.Time
+	// The queues of the devices are not measured before disturbedUntil.
+	disturbedUntil time.Time
 }
 
 type peerReport struct {
@@ -84,51 +95,61 @@ type peerReport struct {
 
 // NewBudget returns a budget whose rates are constant until Run is called.
 func NewBudget(config Config) *Budget {
-	rate := float64(startBytesPerSecond)
-	if config.FixedBytesPerSecond > 0 {
-		rate = float64(config.FixedBytesPerSecond)
-	}
+	now, coreCount := time.Now(), min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	b := &Budget{
-		config: config, disk: newDiskQueue(), controller: groupController{logger: config.Logger},
-		deletion: newBucket(deletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
-		report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{}, tickStartedAt: time.Now(),
+		config: config, disk: newDiskQueue(), cpuSlots: make(chan struct{}, max(coreCount/2, 1)),
+		deletion: newBucket(minDeletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
+		clock: newGroupClock(now), guard: newGuard(0), report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{},
+		tick: math.MinInt32, tickStartedAt: now, sampleStartedAt: now,
 	}
-	b.controller.restart(0)
-	b.writes = &resource{bucket: newBucket(rate)}
-	b.reads = &resource{bucket: newBucket(rate)}
-	b.sends = &resource{bucket: newBucket(rate)}
-	b.receives = &resource{bucket: newBucket(rate)}
-	for _, r := range []*resource{b.writes, b.sends, b.receives} {
-		r.bucket.sharesAmongStreams = true
+	b.writes = newDevice("disk", b.disk, diskShare, maxDiskHoldTime)
+	b.reads = newDevice("disk reads", &b.readStalls, diskShare, maxDiskHoldTime)
+	b.sends = newDevice("outgoing link", &b.sendDelays, linkShare, maxLinkHoldTime)
+	b.receives = newDevice("incoming link", &b.receiveDelays, linkShare, maxLinkHoldTime)
+	for _, d := range b.listDevices() {
+		if limit, isValid := config.Hints.getRate(d.name); isValid {
+			d.capacity.restoreLimit(limit)
+		}
+	}
+	if limit, isValid := config.Hints.getRate(guardHintName); isValid {
+		b.guard = newGuard(limit)
+	}
+	b.applyLimits()
+	if config.FixedBytesPerSecond > 0 {
+		for _, d := range b.listDevices() {
+			d.bucket = newBucket(float64(config.FixedBytesPerSecond))
+			d.bucket.blockBytes.Store(int64(selectBlockBytes(d.bucket.getRate(), math.Inf(1), blockDuration)))
+		}
 	}
 	return b
 }
 
-func (b *Budget) listResources() []*resource {
-	return []*resource{b.writes, b.sends, b.receives, b.reads}
-}
+func (b *Budget) listDevices() []*device { return []*device{b.reads, b.sends, b.receives, b.writes} }
 
 // RecordRequest counts a foreground request of any size that began at startedAt and has just ended. isFailed is
 // true if it timed out or was refused because of the load.
 func (b *Budget) RecordRequest(signal Signal, startedAt time.Time, isFailed bool) {
 	b.latencyMutex.Lock()
 	defer b.latencyMutex.Unlock()
-	if tick, elapsed := b.clock.getTick(startedAt); settleTime <= elapsed && elapsed < tickDuration-resumeTime {
-		b.latencies.recordRequest(tick, signal, time.Since(startedAt), isFailed)
+	requests := &b.input.requests[signal]
+	if b.measuredPause.isSettledAt(b.clock.getTime(startedAt)) {
+		requests = &b.input.pausedRequests[signal]
 	}
-}
-
-// RunWrite runs one bulk write once few others are in progress.
-func (b *Budget) RunWrite(ctx context.Context, write func() error) error {
-	return b.disk.runWrite(ctx, write)
+	if isFailed {
+		requests.FailureCount++
+	} else {
+		requests.Record(time.Since(startedAt))
+	}
 }
 
 // GetReport returns what this node tells the other members.
 func (b *Budget) GetReport() *clusterpb.PacingReport {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.latencyMutex.Lock()
+	defer b.latencyMutex.Unlock()
 	report := proto.CloneOf(b.report)
-	report.UnixNanoseconds = time.Now().UnixNano()
+	report.UnixNanoseconds = int64(b.clock.getTime(time.Now()))
 	return report
 }
 
@@ -139,9 +160,16 @@ func (b *Budget) ObservePeer(nodeID uint64, isLeader bool, report *clusterpb.Pac
 	b.peers[nodeID] = peerReport{report, isLeader, time.Now()}
 	if isLeader && report != nil {
 		b.latencyMutex.Lock()
-		defer b.latencyMutex.Unlock()
-		b.clock.observeLeader(time.Unix(0, report.UnixNanoseconds), time.Now())
+		b.clock.observeLeader(time.Duration(report.UnixNanoseconds), time.Now())
+		b.latencyMutex.Unlock()
+		b.report = proto.CloneOf(b.report)
+		copyGroupDecision(b.report, report)
 	}
+}
+
+func copyGroupDecision(destination, source *clusterpb.PacingReport) {
+	destination.GroupBytesPerSecond, destination.GroupSignal = source.GetGroupBytesPerSecond(), source.GetGroupSignal()
+	destination.PauseStartTick, destination.PauseTickCount = source.GetPauseStartTick(), source.GetPauseTickCount()
 }
 
 // GetLimit returns the device or the signal that limits this node's bulk work, or "".
@@ -152,80 +180,151 @@ func (b *Budget) GetRate() float64 {
 	return min(b.writes.bucket.getRate(), b.receives.bucket.getRate())
 }
 
+// GetDiskRate returns the limit on bulk writes in bytes per second that follows from the disk's capacity alone.
+func (b *Budget) GetDiskRate() float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.writes.capacity.limit
+}
+
 // Run adjusts the rates until ctx ends.
 func (b *Budget) Run(ctx context.Context) {
-	for b.config.FixedBytesPerSecond == 0 && notify.Sleep(ctx, b.step(time.Now())) == nil {
+	for dueAt := time.Now(); b.config.FixedBytesPerSecond == 0; {
+		now := time.Now()
+		remaining := b.step(now, now.Sub(dueAt) >= minProcessStall)
+		if dueAt = now.Add(remaining); notify.Sleep(ctx, time.Until(dueAt)) != nil {
+			return
+		}
 	}
 }
 
-// step ends one tick and begins the next. It returns the time until that ends.
-func (b *Budget) step(now time.Time) (remaining time.Duration) {
+// step ends the sample and the tick, if they are due. It returns the time until the next step.
+func (b *Budget) step(now time.Time, hasStalled bool) (remaining time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.latencyMutex.Lock()
-	defer b.latencyMutex.Unlock()
-	// After a small correction of the clock, a step can come just before its tick.
-	tick, elapsed := b.clock.getTick(now.Add(tickDuration / 4))
-	remaining = tickDuration + tickDuration/4 - elapsed
-
-	report := &clusterpb.PacingReport{}
-	for _, r := range b.listResources() {
-		r.addTick(max(now.Sub(b.tickStartedAt), tickDuration/4), b.isPaused)
-		report.UsedBytesPerSecond = max(report.UsedBytesPerSecond, r.usage)
+	tick, elapsed := b.clock.getTick(now)
+	b.latencyMutex.Unlock()
+	remaining = tickDuration - elapsed
+	if hasStalled {
+		b.disturbedUntil = now.Add(heartbeatInterval)
 	}
-	if hasQueue := b.disk.takeHasQueue(); !b.isPaused && !b.config.WithoutCapacity {
-		b.diskCapacity.addTick(b.writes.bucket.getRate(), b.writes.delivered, hasQueue)
-	}
-	b.decideForGroup(now, tick, report)
-	b.tickStartedAt, b.report = now, report
-	b.isPaused = pause{report.PauseStartTick, report.PauseTickCount}.containsTick(tick)
-
-	b.writes.bucket.setGroupLimit(report.GroupBytesPerSecond)
-	groupLimit := report.GroupBytesPerSecond
-	if groupLimit == 0 {
-		groupLimit = math.Inf(1)
-	}
-	diskLimit := b.diskCapacity.getLimit()
-	if b.writes.isBoundBy(diskLimit) {
-		report.Limit = "disk"
-	}
-	for _, r := range b.listResources() {
-		limit := groupLimit
-		if r == b.writes {
-			limit = min(limit, diskLimit)
+	// A correction of the clock can repeat the end of a tick.
+	isNewTick := tick != b.tick && tick != b.tick-1
+	if sampled := now.Sub(b.sampleStartedAt); sampled > sampleDuration-heartbeatInterval/2 {
+		for _, d := range b.listDevices() {
+			d.measureSample(now, sampled, b.sampleStartedAt.Before(b.disturbedUntil))
 		}
-		r.bucket.setRate(r.selectRate(limit))
-		if b.isPaused {
-			r.bucket.pauseUntil(now.Add(remaining + time.Millisecond))
+		b.sampleStartedAt = now
+	} else if !isNewTick {
+		return min(remaining, heartbeatInterval)
+	}
+	if isNewTick {
+		b.endTick(now, tick)
+	}
+	b.applyLimits()
+	isBusy := b.report.UsedBytesPerSecond > 0
+	for _, d := range b.listDevices() {
+		if isBusy = isBusy || d.tickBytes > 0; getPause(b.report).containsTick(tick) {
+			d.bucket.pauseUntil(now.Add(remaining + time.Millisecond))
 		}
-		if r.isBoundBy(groupLimit) {
-			report.Limit = report.GroupSignal
-		}
+	}
+	if isBusy {
+		return min(remaining, heartbeatInterval)
 	}
 	return remaining
 }
 
-// decideForGroup sets the group's limit and pause in report: the leader's, or else those of this node's controller.
+func getPause(report *clusterpb.PacingReport) pause {
+	return pause{report.PauseStartTick, report.PauseTickCount}
+}
+
+// getGroupLimit returns the guard's limit in bytes per second, or +Inf.
+func getGroupLimit(report *clusterpb.PacingReport) float64 {
+	if report.GroupBytesPerSecond > 0 {
+		return max(report.GroupBytesPerSecond, minBytesPerSecond)
+	}
+	return math.Inf(1)
+}
+
+// applyLimits sets the rate and the block size of each bucket.
+func (b *Budget) applyLimits() {
+	groupLimit := getGroupLimit(b.report)
+	for _, d := range b.listDevices() {
+		limit, duration := d.capacity.limit, blockDuration
+		switch d {
+		case b.writes:
+			duration = max(duration, time.Duration(soleWriteShare*float64(b.disk.getSoleWriteTime())))
+		case b.receives:
+			limit = min(limit, receiveHeadroom*b.writes.capacity.limit)
+		}
+		d.bucket.setRate(max(min(limit, groupLimit), minBytesPerSecond))
+		d.bucket.blockBytes.Store(int64(selectBlockBytes(limit, groupLimit, duration)))
+	}
+	b.deletion.setRate(max(deletionFactor*b.writes.capacity.limit, minDeletionBytesPerSecond))
+}
+
+// endTick replaces the report.
+func (b *Budget) endTick(now time.Time, tick int64) {
+	report := &clusterpb.PacingReport{}
+	seconds := max(b.sampleStartedAt.Sub(b.tickStartedAt), sampleDuration).Seconds()
+	for _, d := range b.listDevices() {
+		usage := d.tickBytes / seconds
+		if report.UsedBytesPerSecond = max(report.UsedBytesPerSecond, usage); d.capacity.measured > 0 && usage > limitingShare*d.capacity.limit {
+			report.Limit = d.name
+		}
+		d.tickBytes = 0
+	}
+	if report.UsedBytesPerSecond > limitingShare*getGroupLimit(b.report) {
+		report.Limit = b.report.GroupSignal
+	}
+	if getPause(b.report).containsTick(b.tick) {
+		report.UsedBytesPerSecond, report.Limit = b.report.UsedBytesPerSecond, b.report.Limit
+	}
+	b.decideForGroup(now, tick, report)
+	b.tick, b.tickStartedAt, b.report = tick, b.sampleStartedAt, report
+	if tick%logTicks == 0 && report.UsedBytesPerSecond > 0 {
+		b.logLimits()
+	}
+}
+
+func (b *Budget) logLimits() {
+	b.config.Logger.Debug("pacing limits", "used_mb", int(b.report.UsedBytesPerSecond/1e6), "limit", b.report.Limit,
+		"guard_mb", int(b.report.GroupBytesPerSecond/1e6), "write_mb", int(b.writes.capacity.limit/1e6),
+		"read_mb", int(b.reads.capacity.limit/1e6), "send_mb", int(b.sends.capacity.limit/1e6),
+		"receive_mb", int(b.receives.capacity.limit/1e6))
+}
+
+// decideForGroup sets the group's limit and pause in report: the leader's, or else those of this node's guard.
 func (b *Budget) decideForGroup(now time.Time, tick int64, report *clusterpb.PacingReport) {
+	b.latencyMutex.Lock()
+	input := b.input
+	b.input = guardInput{}
+	b.latencyMutex.Unlock()
+	input.tick, input.usage = tick, report.UsedBytesPerSecond
 	maps.DeleteFunc(b.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receivedAt) > reportLifetime })
-	highestUsage := report.UsedBytesPerSecond
+	var leader *peerReport
 	for _, peer := range b.peers {
-		highestUsage = max(highestUsage, peer.GetUsedBytesPerSecond())
-		if peer.isLeader {
-			report.GroupBytesPerSecond, report.GroupSignal = peer.GetGroupBytesPerSecond(), peer.GetGroupSignal()
-			report.PauseStartTick, report.PauseTickCount = peer.GetPauseStartTick(), peer.GetPauseTickCount()
-			// If this node leads next, it continues from the same limit.
-			b.controller.restart(report.GroupBytesPerSecond)
-			return
+		if input.usage = max(input.usage, peer.GetUsedBytesPerSecond()); peer.isLeader &&
+			(leader == nil || peer.receivedAt.After(leader.receivedAt)) {
+			leader = &peer
 		}
 	}
-	b.clock = groupClock{}
-	if b.config.WithoutPauses {
+	if leader != nil {
+		copyGroupDecision(report, leader.PacingReport)
+		b.guard.followLeader(report.GroupBytesPerSecond, input.usage)
 		return
 	}
-	b.controller.step(tick, highestUsage, &b.latencies)
-	if limit, signal := b.controller.getLimit(); !math.IsInf(limit, 1) {
+	measuredPause := b.guard.scheduled
+	if b.guard.step(&input); measuredPause != (pause{}) && b.guard.scheduled != measuredPause {
+		b.config.Logger.Debug("pacing comparison", "window_ticks", measuredPause.tickCount, "used_mb", int(b.guard.meanUsage/1e6),
+			"read_limit_mb", int(b.guard.signals[ReadLatency].limit/1e6), "write_limit_mb", int(b.guard.signals[WriteLatency].limit/1e6))
+	}
+	if limit, signal := b.guard.getLimit(); !math.IsInf(limit, 1) {
 		report.GroupBytesPerSecond, report.GroupSignal = limit, signal.String()
 	}
-	report.PauseStartTick, report.PauseTickCount = b.controller.scheduled.startTick, b.controller.scheduled.tickCount
+	report.PauseStartTick, report.PauseTickCount = b.guard.scheduled.startTick, b.guard.scheduled.tickCount
+	b.latencyMutex.Lock()
+	defer b.latencyMutex.Unlock()
+	b.measuredPause = b.guard.scheduled
 }

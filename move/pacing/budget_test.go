@@ -251,29 +251,10 @@ func TestLatencyFromAnotherCauseCostsAtMostATenthOfTheRate(t *testing.T) {
 	}
 }
 
-func TestCapacityIsMeasuredOnlyFromAStandingQueue(t *testing.T) {
-	for name, test := range map[string]struct {
-		delivered     []float64
-		hasQueue      bool
-		expectedLimit float64
-	}{
-		"saturated":                  {[]float64{100, 100, 100, 100, 100, 100}, true, 100 * capacityShare},
-		"no queue":                   {[]float64{100, 100, 100, 100, 100, 100}, false, math.Inf(1)},
-		"a stall with another cause": {[]float64{120, 120, 120, 120, 20, 20, 20}, true, math.Inf(1)},
-	} {
-		var measured capacity
-		for index, rate := range test.delivered {
-			measured.addTick(130*megabyte, rate*megabyte, test.hasQueue && index >= len(test.delivered)-saturatedTickCount)
-		}
-		if limit := measured.getLimit() / megabyte; limit != test.expectedLimit && math.Abs(limit-test.expectedLimit) > 0.01 {
-			t.Errorf("%s: the limit is %.1f MB/s; expected %.1f", name, limit, test.expectedLimit)
-		}
-	}
-}
-
 func TestFollowerPausesByTheLeadersClockUntilThatIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
+		const deviceLimit = 200 * megabyte
+		budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler), Hints: Hints{"disk": deviceLimit, "incoming link": deviceLimit}})
 		const skew = time.Hour + 30*time.Millisecond
 		leaderTime, startedAt := time.Now().Add(skew), time.Now()
 		budget.ObservePeer(2, false, &clusterpb.PacingReport{GroupBytesPerSecond: 3 * megabyte})
@@ -294,7 +275,7 @@ func TestFollowerPausesByTheLeadersClockUntilThatIsSilent(t *testing.T) {
 		if gapStart.Round(10*time.Millisecond) != 270*time.Millisecond || gapEnd.Round(10*time.Millisecond) != 470*time.Millisecond || budget.GetRate() != 100*megabyte {
 			t.Errorf("the pause was from %v to %v at %.0f bytes/s; expected 270 to 470 ms at the leader's limit", gapStart, gapEnd, budget.GetRate())
 		}
-		if time.Sleep(time.Minute); budget.GetRate() != startBytesPerSecond {
+		if time.Sleep(time.Minute); budget.GetRate() != deviceLimit {
 			t.Errorf("the rate is %.0f bytes/s; expected the limit of a silent leader to end", budget.GetRate())
 		}
 	})

@@ -2,79 +2,176 @@ package pacing
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
 const (
-	// A device is saturated after this many consecutive ticks in which it had a queue. A stall with another
-	// cause is shorter, or does not repeat.
-	saturatedTickCount = 4
-	// It must also deliver minPeakShare of the most that it has delivered in the latest peakTickCount.
-	// That delays the reaction to a fall of the capacity, which must come within 2 s.
-	minPeakShare, peakTickCount = 0.9, 15
-	// The rate stays below a measured capacity for minHoldTime. Each measurement within sameCapacityFactor of
-	// the previous one multiplies that time by holdFactor, up to maxHoldTime.
-	minHoldTime, maxHoldTime       = time.Second, 32 * time.Second
-	sameCapacityFactor, holdFactor = 1.15, 8
+	// sampleDuration is the interval at which each device is measured.
+	sampleDuration = 25 * time.Millisecond
+	// A device is saturated if it has had a backlog for backlogSampleCount samples. A token bucket, such as a cloud
+	// disk's cap, shows no backlog. It is saturated if it has stalled in each of stalledSliceCount slices.
+	backlogSampleCount, stalledSliceCount, samplesPerSlice = 3, 3, 4
+	// A saturated device must also deliver minPeakShare of its most in the latest peakSampleCount. A stall with another
+	// cause fails that test, and a real fall of the capacity passes it within 2 s.
+	minPeakShare, peakSampleCount = 0.9, 56
+	// A limit rises only while bulk work uses bindingShare of it, so it stays near the usage and spreads out bursts.
+	bindingShare = 0.75
+	// Without a measured capacity, the limit starts at initialBytesPerSecond and rises by searchGrowth per sample.
+	initialBytesPerSecond, searchGrowth = 64 << 20, 1.2
+	// A stall takes a search back to stalledSearchHeadroom times what the latest slice has delivered.
+	stalledSearchHeadroom = 1.08
+	// The limit stays below a measured capacity for minHoldTime. Each later measurement within sameCapacityFactor
+	// multiplies that time by holdFactor.
+	minHoldTime                    = time.Second
+	sameCapacityFactor, holdFactor = 1.15, 4
 	// After the hold time the limit rises, slowly at first, and has doubled after doublingTime.
-	doublingTime = 4 * time.Second
-	// capacityShare is the part of a device's measured capacity that bulk work uses.
-	capacityShare = 0.93
+	doublingTime = 1500 * time.Millisecond
+	// Small reductions that follow each other within their hold times have not removed the queue. After
+	// maxFutileReductionCount they are reverted, and for distrustTime only a large shortfall counts as saturation.
+	maxFutileReductionCount, largeShortfallShare = 3, 0.75
+	distrustTime                                 = 5 * time.Second
 )
 
-// capacity keeps bulk work just below what a disk can write, so that its queue stays short. A device
-// that is saturated delivers exactly its capacity. This also finds a token bucket, such as a cloud disk's cap,
-// which adds no latency until it is exceeded. It reads no clock.
+// deviceSample describes one sampleDuration of a device.
+type deviceSample struct {
+	elapsed   time.Duration
+	byteCount float64
+	// queueDelay is the time that the device needs for the bytes that it has not yet delivered.
+	queueDelay time.Duration
+	// hasBacklog is true if bytes waited for the device throughout, and hasStall if one operation waited very long.
+	hasBacklog, hasStall bool
+}
+
+// capacity keeps the rate of one device just below what it can deliver, so that its queue stays short. A saturated
+// device delivers exactly its capacity. It reads no clock.
 type capacity struct {
-	// delivered holds the bytes per second of the latest peakTickCount ticks, oldest first.
-	delivered []float64
-	// queuedTickCount counts the latest consecutive ticks in which the device had a queue.
-	queuedTickCount int
-	// bytesPerSecond was measured age ago. It is 0 if the device has not been saturated recently.
-	bytesPerSecond float64
-	age, holdTime  time.Duration
+	// usedShare is the part of a measured capacity that bulk work gets. maxHoldTime bounds holdTime.
+	usedShare   float64
+	maxHoldTime time.Duration
+
+	// limit is in bytes per second.
+	limit float64
+	// samples holds the latest peakSampleCount, oldest first. freshSampleCount of them follow the latest reduction.
+	samples          []deviceSample
+	freshSampleCount int
+	// measured is in bytes per second, and 0 during a search. The limit has been in use for age since the measurement.
+	measured      float64
+	age, holdTime time.Duration
+	// limitBeforeReductions preceded the latest futileReductionCount+1 reductions.
+	limitBeforeReductions float64
+	futileReductionCount  int
+	remainingDistrust     time.Duration
 }
 
-// getLimit returns bytes per second, or +Inf.
-func (c *capacity) getLimit() float64 {
-	if c.bytesPerSecond == 0 {
-		return math.Inf(1)
-	}
-	elapsed := max(c.age-c.holdTime, 0).Seconds() / doublingTime.Seconds()
-	return capacityShare * c.bytesPerSecond * math.Exp2(elapsed*elapsed)
+// restoreLimit continues from a limit of an earlier process. That is tested as a new measurement is.
+func (c *capacity) restoreLimit(bytesPerSecond float64) {
+	c.limit, c.limitBeforeReductions, c.measured, c.holdTime = bytesPerSecond, bytesPerSecond, bytesPerSecond/c.usedShare, minHoldTime
 }
 
-// addTick takes the rates of one tick in bytes per second.
-func (c *capacity) addTick(permitted, delivered float64, hasQueue bool) {
-	if c.age += tickDuration; c.age > c.holdTime+2*doublingTime {
-		c.bytesPerSecond = 0
+// addSample updates the limit, and reports whether it has measured the capacity.
+func (c *capacity) addSample(sample deviceSample) (isMeasured bool) {
+	c.samples = append(c.samples[max(len(c.samples)+1-peakSampleCount, 0):], sample)
+	c.freshSampleCount++
+	c.remainingDistrust = max(c.remainingDistrust-sample.elapsed, 0)
+	highestShare := 1.0
+	if c.remainingDistrust > 0 {
+		highestShare = largeShortfallShare
 	}
-	c.delivered = append(c.delivered[max(len(c.delivered)+1-peakTickCount, 0):], delivered)
-	if c.queuedTickCount++; !hasQueue {
-		c.queuedTickCount = 0
+	if delivered := c.measureSaturation(); delivered > 0 && delivered < highestShare*c.limit {
+		c.reduceLimit(max(delivered, minBytesPerSecond))
+		return true
 	}
-	if c.queuedTickCount < saturatedTickCount {
+	if c.measured == 0 && c.remainingDistrust == 0 && sample.hasStall {
+		// A search exceeds a token bucket by far, and its measurement takes several slices.
+		if delivered := c.measureDelivery(len(c.samples)-1, samplesPerSlice); delivered > c.limit/3 && sample.byteCount > 0 {
+			c.limit = min(c.limit, max(stalledSearchHeadroom*delivered, minBytesPerSecond))
+		}
+	}
+	isQueued := c.remainingDistrust == 0 && (sample.hasBacklog || c.hasStallIn(0))
+	if !isQueued && sample.byteCount >= bindingShare*c.limit*sample.elapsed.Seconds() {
+		c.raiseLimit(sample.elapsed)
+	}
+	return false
+}
+
+func (c *capacity) raiseLimit(elapsed time.Duration) {
+	if c.measured == 0 {
+		c.limit *= searchGrowth
 		return
 	}
-	var latest, peak float64
-	for end := saturatedTickCount; end <= len(c.delivered); end++ {
-		// The lower median ignores the burst with which a token bucket starts.
-		latest = slices.Sorted(slices.Values(c.delivered[end-saturatedTickCount : end]))[(saturatedTickCount-1)/2]
-		peak = max(peak, latest)
-	}
-	// A device that delivers all that is permitted, or much less than a moment ago, has a queue for another reason.
-	if latest < 0.99*permitted && latest > minPeakShare*peak {
-		c.queuedTickCount = 0
-		c.recordCapacity(max(latest, minBytesPerSecond))
+	c.age += elapsed
+	progress := max(c.age-c.holdTime, 0).Seconds() / doublingTime.Seconds()
+	if c.limit = c.usedShare * c.measured * math.Exp2(progress*progress); progress >= 1 {
+		c.measured = 0
 	}
 }
 
-func (c *capacity) recordCapacity(bytesPerSecond float64) {
-	if bytesPerSecond < sameCapacityFactor*c.bytesPerSecond && c.bytesPerSecond < sameCapacityFactor*bytesPerSecond {
-		c.holdTime = min(holdFactor*c.holdTime, maxHoldTime)
-	} else {
+func (c *capacity) reduceLimit(delivered float64) {
+	isHeld := c.measured > 0 && c.age < c.holdTime
+	if c.futileReductionCount++; !isHeld || delivered < largeShortfallShare*c.limit {
+		c.futileReductionCount, c.limitBeforeReductions = 0, c.limit
+	}
+	switch {
+	case c.futileReductionCount >= maxFutileReductionCount:
+		c.limit, c.measured, c.remainingDistrust = c.limitBeforeReductions, 0, distrustTime
+		return
+	case !isHeld && delivered < sameCapacityFactor*c.measured && c.measured < sameCapacityFactor*delivered:
+		c.holdTime = min(holdFactor*c.holdTime, c.maxHoldTime)
+	default:
 		c.holdTime = minHoldTime
 	}
-	c.bytesPerSecond, c.age = bytesPerSecond, 0
+	c.limit, c.measured, c.age, c.freshSampleCount = c.usedShare*delivered, delivered, 0, 0
+}
+
+// measureSaturation returns the bytes per second of a saturated device, or else 0.
+func (c *capacity) measureSaturation() float64 {
+	// The sample before a window supplies its initial queue.
+	hasBacklog := c.freshSampleCount > backlogSampleCount
+	for index := 1; hasBacklog && index <= backlogSampleCount; index++ {
+		hasBacklog = c.samples[len(c.samples)-index].hasBacklog
+	}
+	if delivered := c.measureNearPeak(backlogSampleCount, hasBacklog); delivered > 0 {
+		return delivered
+	}
+	isThrottled := c.freshSampleCount > stalledSliceCount*samplesPerSlice
+	for slice := 0; isThrottled && slice < stalledSliceCount; slice++ {
+		isThrottled = c.hasStallIn(slice)
+	}
+	return c.measureNearPeak(stalledSliceCount*samplesPerSlice, isThrottled)
+}
+
+// hasStallIn takes the index of a slice, which is 0 for the latest.
+func (c *capacity) hasStallIn(slice int) bool {
+	end := len(c.samples) - slice*samplesPerSlice
+	for _, sample := range c.samples[max(end-samplesPerSlice, 0):end] {
+		if sample.hasStall {
+			return true
+		}
+	}
+	return false
+}
+
+// measureNearPeak returns the delivered bytes per second of the latest sampleCount. It returns 0 unless isSaturated is
+// true and the result is within minPeakShare of every earlier one.
+func (c *capacity) measureNearPeak(sampleCount int, isSaturated bool) float64 {
+	var latest, peak float64
+	for end := sampleCount; isSaturated && end < len(c.samples); end++ {
+		latest = c.measureDelivery(end, sampleCount)
+		peak = max(peak, latest)
+	}
+	if latest < minPeakShare*peak {
+		return 0
+	}
+	return latest
+}
+
+// measureDelivery returns the bytes per second that the device has delivered in up to sampleCount, through the index end.
+func (c *capacity) measureDelivery(end, sampleCount int) float64 {
+	byteCount, duration := 0.0, time.Duration(0)
+	for _, sample := range c.samples[max(end-sampleCount+1, 0) : end+1] {
+		byteCount, duration = byteCount+sample.byteCount, duration+sample.elapsed
+	}
+	queueGrowth := c.samples[end].queueDelay - c.samples[max(end-sampleCount, 0)].queueDelay
+	// A queue that ends abruptly was a stall, and did not drain at the device's rate.
+	return byteCount / (duration + max(queueGrowth, -duration/32)).Seconds()
 }

@@ -1,62 +1,126 @@
 package pacing
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// The disk has a queue once all of its slots have been in use for minFullTime without a break.
-	minFullTime = 8 * time.Millisecond
 	// diskSlotCount bounds the bulk writes at the disk, and so what a log sync can wait behind.
 	diskSlotCount = 2
+	// The disk has a backlog if all of its slots are in use for backlogShare of a sample.
+	backlogShare = 0.95
+	// An operation has stalled if it takes stallFactor times the typical duration, and stallMargin more.
+	stallFactor, stallMargin = 3, 3 * time.Millisecond
+	// Each operation moves the typical duration by 1/medianStepDivisor of it.
+	medianStepDivisor = 32
 )
 
-// diskQueue bounds the bulk writes in progress, and notices when they stay at that bound.
+// stallMeter notices the operations of one kind that take far longer than their median. It is a queueMeter.
+type stallMeter struct {
+	// median is in nanoseconds. Concurrent updates may overwrite each other.
+	median   atomic.Int64
+	hasStall atomic.Bool
+}
+
+func (m *stallMeter) recordOperation(duration time.Duration) {
+	median := cmp.Or(time.Duration(m.median.Load()), duration)
+	if duration > stallFactor*median+stallMargin {
+		m.hasStall.Store(true)
+	}
+	m.median.Store(int64(median + time.Duration(cmp.Compare(duration, median))*(median/medianStepDivisor+1)))
+}
+
+func (m *stallMeter) takeSample(sample *deviceSample) {
+	sample.hasStall = m.hasStall.Swap(false) || sample.hasStall
+}
+
+// diskQueue bounds the bulk writes in progress, and is their queueMeter.
 type diskQueue struct {
-	slots chan struct{}
+	slots         chan struct{}
+	writes, syncs stallMeter
 
 	mutex sync.Mutex
-	// writerCount counts the writes that hold or wait for a slot. While it is at least diskSlotCount, it has
-	// been so since fullSince.
+	// writerCount counts the writes that hold or wait for a slot. It last changed at changedAt.
 	writerCount int
-	fullSince   time.Time
-	// hasQueue is true if a long full period has ended since the latest takeHasQueue.
-	hasQueue bool
+	changedAt   time.Time
+	// These cover the time since the latest sample. In fullTime, writerCount was at least diskSlotCount.
+	fullTime       time.Duration
+	completedCount int
+	// soleWriteTime is a low estimate of the duration of a write that finds the disk without another, or 0.
+	soleWriteTime time.Duration
 }
 
 func newDiskQueue() *diskQueue { return &diskQueue{slots: make(chan struct{}, diskSlotCount)} }
 
 func (q *diskQueue) runWrite(ctx context.Context, write func() error) error {
-	q.addWriters(1)
-	defer q.addWriters(-1)
+	q.mutex.Lock()
+	isSole := q.addWritersLocked(1) == 1
+	q.mutex.Unlock()
+	var duration time.Duration
+	defer func() { q.endWrite(duration, isSole) }()
 	select {
 	case q.slots <- struct{}{}:
 	case <-ctx.Done():
+		isSole = false
 		return ctx.Err()
 	}
 	defer func() { <-q.slots }()
-	return write()
+	startedAt := time.Now()
+	err := write()
+	duration = time.Since(startedAt)
+	q.writes.recordOperation(duration)
+	return err
 }
 
-func (q *diskQueue) addWriters(count int) {
+func (q *diskQueue) endWrite(duration time.Duration, isSole bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	wasFull := q.writerCount >= diskSlotCount
-	q.writerCount += count
-	switch isFull := q.writerCount >= diskSlotCount; {
-	case isFull && !wasFull:
-		q.fullSince = time.Now()
-	case wasFull && !isFull && time.Since(q.fullSince) >= minFullTime:
-		q.hasQueue = true
+	q.addWritersLocked(-1)
+	if q.completedCount++; isSole {
+		q.soleWriteTime = min(duration, cmp.Or(q.soleWriteTime, duration)*(medianStepDivisor+1)/medianStepDivisor)
 	}
 }
 
-func (q *diskQueue) takeHasQueue() bool {
+func (q *diskQueue) addWritersLocked(count int) (writerCount int) {
+	now := time.Now()
+	if q.writerCount >= diskSlotCount {
+		q.fullTime += now.Sub(q.changedAt)
+	}
+	q.writerCount, q.changedAt = q.writerCount+count, now
+	return q.writerCount
+}
+
+func (q *diskQueue) getSoleWriteTime() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	hasQueue := q.hasQueue || q.writerCount >= diskSlotCount && time.Since(q.fullSince) >= minFullTime
-	q.hasQueue = false
-	return hasQueue
+	return q.soleWriteTime
 }
+
+func (q *diskQueue) takeSample(sample *deviceSample) {
+	q.writes.takeSample(sample)
+	q.syncs.takeSample(sample)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.addWritersLocked(0)
+	sample.hasBacklog = q.fullTime.Seconds() >= backlogShare*sample.elapsed.Seconds()
+	if sample.hasBacklog && !sample.hasStall && q.completedCount > 0 {
+		sample.queueDelay = sample.elapsed * time.Duration(max(q.writerCount-diskSlotCount, 0)) / time.Duration(q.completedCount)
+	}
+	q.fullTime, q.completedCount = 0, 0
+}
+
+// RunWrite runs one bulk write once few others are in progress.
+func (b *Budget) RunWrite(ctx context.Context, write func() error) error {
+	return b.disk.runWrite(ctx, write)
+}
+
+// RecordLogSync takes the duration of a sync of the consensus log that has just ended. Stalls that recur show that
+// bulk writes exceed the disk's capacity.
+func (b *Budget) RecordLogSync(duration time.Duration) { b.disk.syncs.recordOperation(duration) }
+
+// RecordDiskRead is RecordLogSync for any read of the node's files.
+func (b *Budget) RecordDiskRead(duration time.Duration) { b.readStalls.recordOperation(duration) }

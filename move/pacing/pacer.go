@@ -1,10 +1,9 @@
 // Package pacing limits a node's bulk work so that it harms foreground requests little.
 //
-// Each node keeps its own disk just below its capacity, which it measures whenever a queue
-// persists there. In addition, a group pauses all bulk work for a moment every few seconds. Its leader
-// compares the latency in each pause with the latency around it, and lowers every member's rate while
-// that ratio is above the target. Latency that has another cause is the same on both sides of the
-// comparison, and so costs a move nothing. See journal/pacing.md.
+// Each node keeps the queues of its disk and its link short: it uses small blocks, and stays just below the
+// capacity of each device, which it measures whenever a queue persists there. A guard on the group's leader lowers
+// every member's rate further while too many requests are slow, but only as far as that helps them. Short pauses of
+// the whole group show the latency without bulk work. See journal/pacing.md.
 package pacing
 
 import "context"

@@ -51,7 +51,12 @@ func (b *Budget) NewSendPacer(work Work) Pacer {
 
 // NewReadPacer returns the pacer for one export or scan.
 func (b *Budget) NewReadPacer(work Work) Pacer {
-	return b.reads.bucket.newPacer(work, catchUpReadFactor*b.getMinRate(work))
+	pacer := b.reads.bucket.newPacer(work, catchUpReadFactor*b.getMinRate(work))
+	// A catch-up does not wait for the slots of other work, and a fixed rate has no other limit.
+	if paced, isPaced := pacer.(*stream); isPaced && paced.minBytesPerSecond == 0 && b.config.FixedBytesPerSecond == 0 {
+		return &scanPacer{stream: paced, slots: b.cpuSlots}
+	}
+	return pacer
 }
 
 // NewCompactionPacer returns the pacer for compactions. They are no bulk work: the foreground causes

@@ -13,7 +13,7 @@ func TestEachCatchUpGetsItsMinimumRateAtTheLowestLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
 		budget.ObservePeer(3, true, &clusterpb.PacingReport{GroupBytesPerSecond: minBytesPerSecond})
-		budget.step(time.Now())
+		budget.step(time.Now(), false)
 		newStream := func(storeID uint64, priority clusterpb.Priority, minRate uint64) *stream {
 			return budget.NewWritePacer(&clusterpb.StageFileRequest{StoreId: storeID, Priority: priority, MinBytesPerSecond: minRate}).(*stream)
 		}

@@ -14,7 +14,7 @@ import (
 
 func TestLowGroupLimitShortensTheWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := pacing.NewBudget(pacing.Config{Logger: slog.New(slog.DiscardHandler)})
+		budget := pacing.NewBudget(pacing.Config{Logger: slog.New(slog.DiscardHandler), Hints: pacing.Hints{"disk": 250e6}})
 		budget.ObservePeer(2, true, &clusterpb.PacingReport{GroupBytesPerSecond: 24 << 20})
 		go budget.Run(t.Context())
 		synctest.Wait()

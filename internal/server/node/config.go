@@ -17,7 +17,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
-	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
@@ -35,9 +34,6 @@ const (
 	minChunkBytes               = 16 << 10
 	minElectionTimeout          = 50 * time.Millisecond
 )
-
-// The values of Config.PacingMode, which is empty to use both.
-const pacingByCapacity, pacingByPauses = "capacity", "pauses"
 
 // Config describes a node. Its errors name the flags of "bulkmover node".
 type Config struct {
@@ -70,7 +66,7 @@ type Config struct {
 	LogChunkCount int
 	// FixedBulkRate is pacing.Config.FixedBytesPerSecond.
 	FixedBulkRate uint64
-	// PacingMode selects the halves of the pacing controller; see pacing.Config.WithoutCapacity.
+	// PacingMode is ignored.
 	PacingMode string
 	// IsDirect is mover.Config.IsDirect.
 	IsDirect bool
@@ -121,8 +117,6 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--chunk-size is %d bytes; the minimum is %d", c.MaxChunkBytes, minChunkBytes)
 	case c.LogChunkCount < 0 || c.LogChunkCount > transfer.WindowChunks:
 		return fmt.Errorf("--log-chunks is %d; it must be 0 to %d", c.LogChunkCount, transfer.WindowChunks)
-	case c.PacingMode != "" && c.PacingMode != pacingByCapacity && c.PacingMode != pacingByPauses:
-		return fmt.Errorf("--pace-only-by is %q; it must be %s or %s", c.PacingMode, pacingByCapacity, pacingByPauses)
 	case c.ElectionTimeout < minElectionTimeout:
 		return fmt.Errorf("--election-timeout is %v; the minimum is %v", c.ElectionTimeout, minElectionTimeout)
 	case c.MaxMovesPerGroup < 0 || c.MaxMoves < 0:
@@ -169,13 +163,6 @@ func (c *Config) openListener(ctx context.Context, address string) (net.Listener
 		return nil
 	}}
 	return listenConfig.Listen(ctx, "tcp", address)
-}
-
-func (c *Config) getPacingConfig() pacing.Config {
-	return pacing.Config{
-		FixedBytesPerSecond: c.FixedBulkRate, Logger: c.Logger,
-		WithoutCapacity: c.PacingMode == pacingByPauses, WithoutPauses: c.PacingMode == pacingByCapacity,
-	}
 }
 
 // getAddress returns the address that other nodes dial, or "" if Peers lacks this node.

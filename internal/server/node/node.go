@@ -140,7 +140,7 @@ func runOnce(
 		activeVersion: activeVersion, loadedVersion: activeVersion.Get(),
 		config: config, credentials: credentials, logger: config.Logger, pool: transport.NewPool(transportConfig),
 		load:     newLoadTracker(),
-		requests: newRequestMetrics(), budget: pacing.NewBudget(config.getPacingConfig()),
+		requests: newRequestMetrics(), budget: newPacingBudget(&config),
 		beginShutdown: beginShutdown, resources: resourceBudget, snapshots: snapshots.NewRegistry(config.ID),
 		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
 	}

@@ -93,6 +93,7 @@ func (n *node) serve(
 	defer background.Wait()
 	background.Go(func() { n.bulk.Serve(bulkListener) })
 	background.Go(func() { n.budget.Run(ctx) })
+	background.Go(func() { n.storePacingHints(ctx) })
 	background.Go(func() { n.load.run(ctx, n.shares) })
 	background.Go(func() { n.storeActiveVersion(ctx) })
 	background.Go(func() { n.runSnapshotLimits(ctx) })

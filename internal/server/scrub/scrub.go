@@ -29,11 +29,11 @@ const (
 	maxFirstScrubDelay = time.Hour
 	// periodicScrubBytesPerSecond limits a periodic pass further than pacing does, because nothing waits for it.
 	periodicScrubBytesPerSecond = 8 << 20
-	// readBackBytesPerSecond keeps a read-back well below a disk's limit, because clients read from that disk too.
-	// Only the source's disk space waits for it.
-	readBackBytesPerSecond = 40 << 20
-	scrubPollInterval      = 200 * time.Millisecond
-	scrubErrorBackoff      = 5 * time.Second
+	// A read-back takes at most readBackShare of the rate that the disk has been seen to write, because clients read
+	// from that disk too. Only the source's disk space waits for it.
+	readBackShare     = 0.75
+	scrubPollInterval = 200 * time.Millisecond
+	scrubErrorBackoff = 5 * time.Second
 	// taskStartTimeout keeps a store whose queue is stalled from delaying the scrub of the others.
 	taskStartTimeout = 10 * time.Second
 )
@@ -84,7 +84,7 @@ func New(
 	return &Scrubber{
 		config: &config{moveConfig, copies, fetchGroupAddress}, interval: cmp.Or(interval, DefaultInterval),
 		periodicLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
-		readBackLimit: rate.NewLimiter(readBackBytesPerSecond, periodicScrubBytesPerSecond/16),
+		readBackLimit: rate.NewLimiter(periodicScrubBytesPerSecond, periodicScrubBytesPerSecond/16),
 		wakeScrub:     make(chan struct{}, 1), wakeRangeRepairs: make(chan struct{}, 1),
 		retryTimes: map[uint64]time.Time{}, obsoleteChecks: make(chan storeCopy),
 	}
@@ -245,6 +245,8 @@ func (p scrubPacer) Wait(ctx context.Context, byteCount int) error {
 	limit := p.scrubber.readBackLimit
 	if p.isPeriodic {
 		limit = p.scrubber.periodicLimit
+	} else {
+		limit.SetLimit(rate.Limit(readBackShare * p.scrubber.config.Budget.GetDiskRate()))
 	}
 	for remainingBytes := byteCount; remainingBytes > 0; remainingBytes -= limit.Burst() {
 		if err := limit.WaitN(ctx, min(remainingBytes, limit.Burst())); err != nil {

@@ -1,0 +1,91 @@
+package pacing
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	minBytesPerSecond = 2 << 20
+	// Bulk work gets these shares of a measured capacity. Slots also bound a disk's queue, and nothing else a link's.
+	diskShare, linkShare = 0.975, 0.95
+	// Exceeding a disk's token bucket stalls it, so its capacity is tested less often than a link's.
+	maxDiskHoldTime, maxLinkHoldTime = 32 * time.Second, 8 * time.Second
+	// A link has a backlog while three quarters of its blocks wait for minLinkBacklog.
+	minLinkBacklog = 1500 * time.Microsecond
+	// maxDelayCount bounds the delays that a link keeps for one sample.
+	maxDelayCount = 1024
+)
+
+// queueMeter observes the queue in front of a device. It is safe for concurrent use.
+type queueMeter interface {
+	// takeSample fills in the fields of sample that describe the queue since the previous call.
+	takeSample(sample *deviceSample)
+}
+
+// device paces one kind of bulk work on this node: disk writes, disk reads, sends or receives. Budget.mutex
+// guards capacity and tickBytes.
+type device struct {
+	// name appears in a move's limited_by, and in the file of hints.
+	name     string
+	bucket   *bucket
+	meter    queueMeter
+	capacity capacity
+	// tickBytes were admitted in the current tick.
+	tickBytes float64
+}
+
+func newDevice(name string, meter queueMeter, usedShare float64, maxHoldTime time.Duration) *device {
+	limited := newBucket(initialBytesPerSecond)
+	limited.burst = burstDuration
+	return &device{
+		name: name, bucket: limited, meter: meter,
+		capacity: capacity{usedShare: usedShare, maxHoldTime: maxHoldTime, limit: initialBytesPerSecond},
+	}
+}
+
+// measureSample ends a sample that lasted elapsed. If isDisturbed, this process has stalled or paused its bulk work,
+// so its queues say nothing about the device.
+func (d *device) measureSample(now time.Time, elapsed time.Duration, isDisturbed bool) {
+	sample := deviceSample{elapsed: elapsed, byteCount: float64(d.bucket.takeUsage())}
+	d.tickBytes += sample.byteCount
+	if d.meter.takeSample(&sample); isDisturbed {
+		sample.hasBacklog, sample.hasStall, sample.queueDelay = false, false, 0
+	}
+	if d.capacity.addSample(sample) && sample.hasBacklog {
+		// The margin below the capacity would need 20 to 40 times as long to drain the queue.
+		d.bucket.pauseUntil(now.Add(min(sample.queueDelay, sampleDuration)))
+	}
+}
+
+// delayMeter is the queueMeter of one direction of the link. The delays of one slow peer are too few to count.
+type delayMeter struct {
+	mutex  sync.Mutex
+	delays []time.Duration
+}
+
+func (m *delayMeter) recordDelay(delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.delays) < maxDelayCount {
+		m.delays = append(m.delays, delay)
+	}
+}
+
+func (m *delayMeter) takeSample(sample *deviceSample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.delays) > 0 {
+		slices.Sort(m.delays)
+		sample.queueDelay = m.delays[len(m.delays)/4]
+		sample.hasBacklog = sample.queueDelay >= minLinkBacklog
+	}
+	m.delays = m.delays[:0]
+}
+
+// RecordReceiveDelay takes the time for which a block that this node has received waited in the network.
+func (b *Budget) RecordReceiveDelay(delay time.Duration) { b.receiveDelays.recordDelay(delay) }
+
+// RecordSendDelay is RecordReceiveDelay for a block that this node has sent.
+func (b *Budget) RecordSendDelay(delay time.Duration) { b.sendDelays.recordDelay(delay) }
