@@ -34,8 +34,9 @@ waited, which a reboot deletes. Now every group waits for those 4.5 s, and so do
 has partitions is down, nothing can tell the control group from a new one. Its nodes replace their sync markers, so hosts that have not rebooted need `accept-restore` when their volumes return.
 
 **A running move** needs no control group. In a model-run test, its source was cut off while its destination formed under empty control nodes, and the move then completed into that group.
-No wait can exclude that, so a leader begins a move only from a group that its registry lists (`checkMoveSource`). An empty control group cannot register the real source. That needs no new field.
-It misses a source that gets its volumes back after an empty group with its ID has been given a partition, while the other two groups still lack theirs. `BeginIncoming` would have to name the control group's incarnation.
+No wait can exclude that, so a leader begins a move only from a group that its registry lists (`checkMoveSource`). An empty control group cannot register the real source.
+That alone failed if every group had formed again and the source got its volumes back first, because the registry then has the source's ID. So the call also names the source's control incarnation.
+That is a header, because a field of the command would wait for the finalization.
 
 **Tests.** scenario/unmounted_cluster_test.go, `TestGroupWithoutItsVolumesWaitsForThem`, `TestDisksFromBeforeRebuildAreKeptAndWait`, `TestControlGroupWithoutItsVolumesDeniesNoPartition` and
 `TestRebuildPermitsOneIncarnationAcrossLeaderChanges`.

@@ -63,18 +63,6 @@ func (r *Replica) GetFormingIncarnation() uint64 {
 	return r.peers.getPeer(first.Id).status.GetReplicaId()
 }
 
-// checkMoveSource refuses the start of a move from a group that the registry lacks. A group that has formed under control
-// nodes without their volumes has the addresses of the real destination, and a move needs no control group to complete.
-func (r *Replica) checkMoveSource(begin *clusterpb.BeginIncoming) (refusal error) {
-	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		sourceID := begin.Source.GetId()
-		if current.GetPartition(begin.Partition).GetHighestId() < begin.MoveId && current.GetRegistry().GetDataGroups()[sourceID] == nil {
-			refusal = bulkmoverpb.NewUnavailable("the control group has not told group %d of group %d", r.config.Group, sourceID)
-		}
-	})
-	return refusal
-}
-
 // bootstrap gives the log the first snapshot of a new group.
 func (r *Replica) bootstrap(initialMembers []*clusterpb.Member) error {
 	if names, err := r.config.FS.List(r.getStoresDirectory()); err != nil || len(names) > 0 {

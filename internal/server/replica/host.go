@@ -34,6 +34,9 @@ func (r *Replica) newMoveConfig() move.Config {
 			if call.UnreachableLeaderID != 0 {
 				ctx = transport.WithUnreachableNode(ctx, call.UnreachableLeaderID)
 			}
+			if command, _ := call.Request.(*clusterpb.Command); command.GetBeginIncoming() != nil {
+				ctx = r.addControlIncarnation(ctx)
+			}
 			return execute(ctx, call)
 		},
 		Bulk: config.Bulk, Staging: config.Staging, Budget: config.Budget, Logger: config.Logger, ActiveVersion: config.ActiveVersion,

@@ -115,7 +115,7 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
 		kind.CreatePartition.WritePosition = storemachine.NewWritePosition(kind.CreatePartition.Id)
 	case *clusterpb.Command_BeginIncoming:
-		if err := r.checkMoveSource(kind.BeginIncoming); err != nil {
+		if err := r.checkMoveSource(ctx, kind.BeginIncoming); err != nil {
 			return move.Result{}, err
 		}
 		kind.BeginIncoming.MaxStoreCount = uint64(r.config.Resources.StoreCount)

@@ -27,31 +27,55 @@ func (c *testCluster) rebootWithOtherVolumes(groups ...uint64) {
 
 // A move needs no control group, so a destination that has formed under an empty one would take it, and the source's copy would be deleted.
 func TestRunningMoveDoesNotEnterAGroupOfAnEmptyControlGroup(t *testing.T) {
-	c := startCluster(t)
-	records, sourceIDs := c.newRecordSet("moved", sourceGroup), listInitialMembers(sourceGroup)
-	records.putRecord("key", "value")
-	c.setFaults(faultinject.Faults{BlockOutbound: listInitialMembers(destinationGroup)}, sourceIDs...)
-	id := c.startMove(records.partition, destinationGroup, nil)
+	t.Parallel()
+	for name, formEmptyGroups := range map[string]func(*testCluster){
+		"the source is cut off": func(c *testCluster) {
+			otherIDs := slices.Concat(listInitialMembers(controlGroup), listInitialMembers(destinationGroup))
+			c.setFaults(faultinject.Faults{BlockOutbound: otherIDs}, listInitialMembers(sourceGroup)...)
+			c.rebootWithOtherVolumes(controlGroup, destinationGroup)
+		},
+		"the source gets its volumes first": func(c *testCluster) {
+			c.rebootWithOtherVolumes(allGroups...)
+			c.waitUntil(func() error { return c.tryCommand("partition create other --group %d", sourceGroup) })
+			c.waitUntil(func() error {
+				return checkCondition(c.getGroupStatus(destinationGroup).Inventory.Registry != nil, "the destination has no registry")
+			})
+			c.rebootWithOtherVolumes(sourceGroup)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			records := c.newRecordSet("moved", sourceGroup)
+			records.putRecord("key", "value")
+			id := c.startBlockedMove(records.partition)
+			formEmptyGroups(c)
+			c.waitUntilCurrent(destinationGroup)
+			c.waitUntilCurrent(sourceGroup)
+
+			c.setFaults(faultinject.Faults{}, listInitialMembers(sourceGroup)...)
+			for deadline := time.Now().Add(silenceDuration); time.Now().Before(deadline); time.Sleep(pollInterval) {
+				if inventory := c.getGroupStatus(destinationGroup).Inventory; inventory.StoreCount > 0 {
+					t.Fatalf("the group without its volumes has accepted the move: %v", inventory)
+				}
+			}
+			c.rebootWithOtherVolumes(controlGroup, destinationGroup)
+			c.waitForCompletion(id)
+			records.checkRecords(destinationGroup)
+		})
+	}
+}
+
+// startBlockedMove returns once the source has a move to the destination group, which it cannot reach.
+func (c *testCluster) startBlockedMove(partition string) uint64 {
+	c.t.Helper()
+	c.setFaults(faultinject.Faults{BlockOutbound: listInitialMembers(destinationGroup)}, listInitialMembers(sourceGroup)...)
+	id := c.startMove(partition, destinationGroup, nil)
 	c.waitUntil(func() error {
 		status, err := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(sourceGroup))).GetGroupStatus(c.newContext(),
 			&clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true})
 		return checkCondition(slices.Contains(status.GetInventory().GetOutgoingMoveIds(), id), "the source lacks move %d (error: %v)", id, err)
 	})
-	c.setFaults(faultinject.Faults{BlockOutbound: slices.Concat(listInitialMembers(controlGroup), listInitialMembers(destinationGroup))}, sourceIDs...)
-	c.rebootWithOtherVolumes(controlGroup, destinationGroup)
-	c.waitUntilCurrent(destinationGroup)
-
-	c.setFaults(faultinject.Faults{}, sourceIDs...)
-	c.waitForConflict("has formed from empty data directories")
-	for deadline := time.Now().Add(silenceDuration); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		if inventory := c.getGroupStatus(destinationGroup).Inventory; inventory.StoreCount > 0 {
-			t.Fatalf("the group without its volumes has accepted the move: %v", inventory)
-		}
-	}
-
-	c.rebootWithOtherVolumes(controlGroup, destinationGroup)
-	c.waitForCompletion(id)
-	records.checkRecords(destinationGroup)
+	return id
 }
 
 // A cluster that starts without any volume is a new one, and is finalized. The control group then gets its volumes back first.
