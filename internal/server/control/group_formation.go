@@ -209,8 +209,8 @@ func (s *session) waitForFormationRequest(ctx context.Context, target *group) (i
 			return 0, checkNotInterrupted(ctx)
 		}
 	}
-	return 0, bulkmoverpb.NewInvalid("the nodes of group %d do not wait for a rebuild; first start all of %s with empty data "+
-		"directories, and with exactly those nodes as their peers", target.id, nodelist.FormatNodes(nodelist.ListVoters(s.getGroupRecord(target))))
+	return 0, bulkmoverpb.NewInvalid("the nodes of group %d do not wait for a rebuild. If a majority's disks are lost, "+
+		"follow docs/lost-quorum.md, and start all of %s with empty data directories and with exactly those nodes as their peers", target.id, nodelist.FormatNodes(nodelist.ListVoters(s.getGroupRecord(target))))
 }
 
 // waitForRebuild returns once the recorded incarnation of target has answered a poll.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
@@ -54,8 +55,9 @@ func (f *fault) wipeDisk() (bool, error) {
 	return true, f.changeDisk(false, func() error { return os.RemoveAll(f.node.DataDirectory) })
 }
 
+// restoreOldDisk restores an image, because the detection of a file copy would hide a failure of the other checks.
 func (f *fault) restoreOldDisk() (bool, error) {
-	return true, f.restoreEarlierCopy(func() error { return nil })
+	return true, f.restoreEarlierCopy(func() error { return faultinject.ConvertToDiskImage(f.node.DataDirectory) })
 }
 
 // restoreEarlierCopy restores a copy that it takes a moment before, or the one from an earlier fault. It calls

@@ -3,12 +3,15 @@ package scenario
 import (
 	"archive/zip"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
+	"github.com/porchester-graph/bulkmover/internal/testing/previousrelease"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
@@ -130,8 +134,13 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 	c.waitForCompletion(moveIDs["copying"])
 	c.waitForCompletion(moveIDs["queued"])
 	c.waitForClusterVersion(clusterpb.ClusterVersion4, allGroups...)
-	c.runCommand("cluster finalize-upgrade")
-	c.runCommand("move reverse %d", moveIDs["kept"])
+	commands := []string{fmt.Sprint("move reverse ", moveIDs["kept"]), "cluster finalize-upgrade"}
+	if strings.Contains(c.t.Name(), previousrelease.Commit) {
+		slices.Reverse(commands) // The fixtures cover both orders.
+	}
+	for _, command := range commands {
+		c.runCommand("%s", command)
+	}
 
 	owners := map[string]uint64{"kept": 1, "ready": 1, "copying": 2, "paused": 2, "queued": 2, "repaired": 2}
 	for name, group := range owners {
