@@ -224,3 +224,29 @@ the directory mode, and the group token.
 ## The `fast` profile
 
 Two tests of validation, in `faultinject` and `benchmark`, used `fast` as the name of an unknown profile. They now use `rapid`, and check the same.
+
+## Review of the changes for sequence numbers, rebuilds, copied disks, quarantine, the cluster version and parallel tests
+
+This is a model-labelled review, by a model that wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| The two control tests that run a whole round of the reconciler | As strict. Each fails once its rule is removed from package `ownership`. |
+| `requireRestorePending`, and the two tests that moved to `logprogress` | As strict. |
+| The fake groups of package `control` start at cluster version 5 | Version 4 is now covered by half of the reconciler's seeds and by scenarios. One run of the recovery tests at version 4 passed, except that of `discard-copy`, which needs 5. |
+| The tests that run `group rebuild` or `partition discard-copy`, and the wait for a quarantine | As strict. |
+| `backUpGroup`, `backUpDisk` and the power cut make images | As strict, and necessary. |
+| The `old disk` fault of `fault-test` | Weaker: it still restored a file copy, whose detection could hide a failure of the sync marker. It now restores an image. The fault across a reboot keeps the copy. |
+| `TestDataOfEarlierReleaseOpensAndCompletes` finalizes before its reverse move | Weaker: nothing reversed a move at version 4. The two earlier fixtures now reverse first. |
+| The four deleted expected failures about disks | They checked no promise. |
+| `testslot` | No limit changed, and no test is skipped. The scenarios' files are on tmpfs, so their syncs are faster; lost syncs are injected, and did not depend on the disk. |
+| `TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing` | Stricter. |
+
+Two tests had each failed once:
+
+- `TestAcceptedSourceGivesUpAPartitionWhoseCommitItHasLost` is not flaky. It fails at the parent of `ac735fc`, where its fake groups already quarantined the copy and it still waited for a deletion. It has since passed 510 runs, most of them 24 at a time on four cores.
+- `TestRecoveryFromALostMajority` failed 6 of 25 runs. It deletes a node's stores and expects `node export` to refuse, but a log that is not yet truncated replaces them. It now waits for the truncation, and its checks are unchanged.
+
+The reviewer changed these, after a poll stopped [accepting an unknown incarnation](group-rebuild.md). `TestOnlyRecordedVotersCanRebuildGroup`, `TestRevokedMoveThatARebuiltDestinationActivatesIsCompleted` and
+`TestRolledBackSourceWaitsWhileItsOnlyWitnessIsDown` request the rebuild; the first also requires a refusal before that. `TestControlGroupWithoutItsVolumesDeniesNoPartition` and
+`TestEmptyRecordsDenyAndCreateNothingBesideAnEarlierCluster` now give the empty data group no sync marker.
