@@ -9,9 +9,10 @@ import (
 )
 
 // selectAdmissibleMoves returns the queued moves that may start now. moves is in order of ID.
-// A move takes its outgoing, incoming and cluster slots together and holds none while it waits, so
-// moves cannot deadlock, and a move that must wait delays no other. A move with an unavailable group
-// does no work, so it takes no slot. If it was running, it exceeds the limits once the group is back.
+// A move takes its outgoing, incoming and cluster slots together, so moves cannot deadlock. Later moves could take each
+// slot that a waiting move needs as it becomes free. The oldest waiting moves therefore reserve their two groups' slots, at
+// most one in each direction of a group. A move with an unavailable group does no work, so it takes no slot. If it was
+// running, it exceeds the limits once the group is back.
 func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config, unavailable outages) []*clusterpb.MoveRecord {
 	runningCount, outgoingCounts, incomingCounts := 0, map[uint64]int{}, map[uint64]int{}
 	takeSlots := func(move *bulkmoverpb.Move) {
@@ -25,14 +26,20 @@ func selectAdmissibleMoves(moves []*clusterpb.MoveRecord, limits Config, unavail
 		}
 	}
 	var admitted []*clusterpb.MoveRecord
+	reservedSources, reservedDestinations := map[uint64]bool{}, map[uint64]bool{}
 	for _, record := range moves {
 		move := record.Move
-		if ownership.IsQueued(record) && !move.Options.Paused && !unavailable.blocks(move) &&
-			runningCount < limits.MaxRunningMoves &&
-			outgoingCounts[move.SourceGroup] < limits.MaxOutgoingMoves &&
-			incomingCounts[move.DestinationGroup] < limits.MaxIncomingMoves {
+		source, destination := move.SourceGroup, move.DestinationGroup
+		switch {
+		case !ownership.IsQueued(record) || move.Options.Paused || unavailable.blocks(move):
+		case runningCount < limits.MaxRunningMoves && outgoingCounts[source] < limits.MaxOutgoingMoves &&
+			incomingCounts[destination] < limits.MaxIncomingMoves:
 			takeSlots(move)
 			admitted = append(admitted, record)
+		case !reservedSources[source] && !reservedDestinations[destination]:
+			reservedSources[source], reservedDestinations[destination] = true, true
+			outgoingCounts[source]++
+			incomingCounts[destination]++
 		}
 	}
 	return admitted

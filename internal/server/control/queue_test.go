@@ -11,10 +11,10 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
-// hasFreeSlots reports whether the limits admit move next to running.
-func hasFreeSlots(move *bulkmoverpb.Move, running []*clusterpb.MoveRecord, limits Config) bool {
+// hasFreeSlots reports whether the limits admit move next to running, and to the group slots of reserved.
+func hasFreeSlots(move *bulkmoverpb.Move, running, reserved []*clusterpb.MoveRecord, limits Config) bool {
 	outgoingCount, incomingCount := 0, 0
-	for _, other := range running {
+	for _, other := range slices.Concat(running, reserved) {
 		if other.Move.SourceGroup == move.SourceGroup {
 			outgoingCount++
 		}
@@ -27,19 +27,44 @@ func hasFreeSlots(move *bulkmoverpb.Move, running []*clusterpb.MoveRecord, limit
 }
 
 // admitAndCheck starts the selected moves. It requires that a queued move is selected exactly if it is
-// not paused and fits next to the running moves and the older selected ones. That implies the limits,
-// FIFO order, and that no move waits beside a free slot.
+// not paused and fits next to the running moves, the older selected ones and the reservations. That implies the
+// limits, FIFO order, and that no move waits beside a slot that is neither taken nor reserved.
 func admitAndCheck(t *testing.T, moves []*clusterpb.MoveRecord, limits Config) {
 	admitted := selectAdmissibleMoves(moves, limits, nil)
 	running := slices.DeleteFunc(slices.Clone(moves), ownership.IsQueued)
+	var reserved []*clusterpb.MoveRecord
 	for _, record := range moves {
-		isExpected := ownership.IsQueued(record) && !record.Move.Options.Paused && hasFreeSlots(record.Move, running, limits)
+		isWaiting := ownership.IsQueued(record) && !record.Move.Options.Paused
+		isExpected := isWaiting && hasFreeSlots(record.Move, running, reserved, limits)
 		requireEqual(t, fmt.Sprintf("the admission of move %d", record.Move.Id),
 			slices.Contains(admitted, record), isExpected)
 		if isExpected {
 			record.Move.Progress.State = stateCopying
 			running = append(running, record)
+		} else if isWaiting && !slices.ContainsFunc(reserved, func(other *clusterpb.MoveRecord) bool {
+			return other.Move.SourceGroup == record.Move.SourceGroup || other.Move.DestinationGroup == record.Move.DestinationGroup
+		}) {
+			reserved = append(reserved, record)
 		}
+	}
+}
+
+// The oldest queued move needs a slot out of group 1 and one into group 2, which become free in turn.
+func TestLaterMovesDoNotStarveAQueuedMove(t *testing.T) {
+	newMove := func(source, destination uint64, state bulkmoverpb.MoveState) *clusterpb.MoveRecord {
+		return &clusterpb.MoveRecord{Move: &bulkmoverpb.Move{
+			SourceGroup: source, DestinationGroup: destination, Options: &bulkmoverpb.MoveOptions{},
+			Progress: &bulkmoverpb.MoveProgress{State: state},
+		}}
+	}
+	limits := Config{MaxOutgoingMoves: 1, MaxIncomingMoves: 1, MaxRunningMoves: 10}
+	oldest, unrelated := newMove(1, 2, stateQueued), newMove(2, 1, stateQueued)
+	moves := []*clusterpb.MoveRecord{newMove(3, 2, stateCopying), oldest, newMove(1, 3, stateQueued), unrelated}
+	if admitted := selectAdmissibleMoves(moves, limits, nil); !slices.Equal(admitted, moves[3:]) {
+		t.Errorf("while group 2 is busy, the admitted moves are %v; expected only the one from group 2 to 1", admitted)
+	}
+	if admitted := selectAdmissibleMoves(moves[1:3], limits, nil); !slices.Equal(admitted, moves[1:2]) {
+		t.Errorf("with free slots, the admitted moves are %v; expected the oldest", admitted)
 	}
 }
 
