@@ -57,6 +57,11 @@ func TestOutageIsReportedAndFreesSlots(t *testing.T) {
 	requireRefusal(c, (*Service).UpdateMove, cutover, reasonInvalid, "source group 1 is unavailable")
 	_, err := callLeader(c, (*Service).UpdateMove, &updateRequest{Id: running.Id, MaxRate: new(uint64(5))})
 	requireErrorText(t, err, "source group 1 is unavailable")
+	for _, expected := range []bulkmoverpb.MoveState{statePaused, stateCopying} {
+		_, err = callLeader(c, (*Service).UpdateMove, &updateRequest{Id: running.Id, Paused: new(expected == statePaused)})
+		requireErrorText(t, err, "is recorded")
+		requireEqual(t, "the state during the outage", c.getMove(running.Id).Progress.State, expected)
+	}
 
 	c.resumeGroup(1)
 	waitUntil(t, "the move has a rate again", func() bool { return c.getMove(running.Id).Progress.Rate > 0 })

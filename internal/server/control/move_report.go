@@ -100,6 +100,7 @@ func (s *session) pollMove(ctx context.Context, tracker *moveTracker, record *cl
 	defer cancel()
 	response, err := s.fetchOutgoingMove(ctx, tracker.source, record)
 	if err != nil {
+		s.clearRate(tracker)
 		return nil, err
 	}
 	outgoing, progress := response.Move, cmp.Or(response.Progress, &bulkmoverpb.MoveProgress{})

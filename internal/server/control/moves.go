@@ -119,6 +119,9 @@ func (s *session) buildMove(record *clusterpb.MoveRecord) *bulkmoverpb.Move {
 			State: last.State, CopiedBytes: last.CopiedBytes, TotalBytes: last.TotalBytes, LimitedBy: outage,
 			CopiedBytesUnknown: last.CopiedBytesUnknown,
 		}
+		if move.Options.Paused && last.State != bulkmoverpb.MoveState_MOVE_STATE_CUTOVER {
+			move.Progress.State = bulkmoverpb.MoveState_MOVE_STATE_PAUSED
+		}
 		if tracker != nil && !s.outages.includes(move.SourceGroup) {
 			move.Progress.LagWrites, move.Progress.PauseAllowanceMs, move.Progress.Replicas =
 				last.LagWrites, last.PauseAllowanceMs, last.Replicas

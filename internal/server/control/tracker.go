@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -22,6 +24,8 @@ const (
 	imminentEndSeconds        = 3
 	imminentEndBytes          = 64 << 20
 	maxProgressPollsPerSecond = 200
+	// The completed moves whose source must still keep its copy share maxKeptCopyPollsPerSecond.
+	maxKeptCopyPollsPerSecond = 50
 )
 
 // moveTracker is the worker that reconciles one move's record with its source group. It runs
@@ -118,7 +122,9 @@ func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRe
 	options := record.Move.Options
 	switch {
 	case ownership.HasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging):
-		return maxMovePollInterval
+		keptUntil := time.UnixMilli(record.Move.EndedUnixMs + int64(min(options.GetKeepSourceMs(), 1<<60)))
+		return max(min(time.Duration(len(s.trackers))*time.Second/maxKeptCopyPollsPerSecond, time.Until(keptUntil)),
+			maxMovePollInterval)
 	case ownership.IsRunning(record) && (options.Paused || options.HoldCutover || isEndDistant(tracker.progress)):
 		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval),
 			maxMovePollInterval)
@@ -181,6 +187,7 @@ func (s *session) cacheProgress(
 	} else if s.hasStartedInSession(record) {
 		progress.CopiedBytesUnknown = false
 	}
+	keepReplicaProgress(progress.Replicas, tracker.progress.GetReplicas())
 	if !progress.CopiedBytesUnknown {
 		tracker.copyRate.observe(time.Now(), record.Move.Options, progress)
 	}
@@ -193,4 +200,28 @@ func (s *session) cacheProgress(
 // hasStartedInSession reports whether the session has seen all of the progress of the running move of record.
 func (s *session) hasStartedInSession(record *clusterpb.MoveRecord) bool {
 	return record.Move.StartedUnixMs >= s.loadTime.UnixMilli()
+}
+
+// keepReplicaProgress keeps the previous bytes of a replica that is down, which a new mover does not know. It keeps those
+// of every replica while no majority is live: the mover then drops the files in flight, and nothing else changes.
+func keepReplicaProgress(replicas, previous []*bulkmoverpb.MoveProgress_Replica) {
+	liveCount := len(slices.DeleteFunc(slices.Clone(replicas),
+		func(replica *bulkmoverpb.MoveProgress_Replica) bool { return !replica.Live }))
+	for _, replica := range replicas {
+		for _, last := range previous {
+			if last.NodeId == replica.NodeId && (!replica.Live || 2*liveCount <= len(replicas)) {
+				replica.CopiedBytes = max(replica.CopiedBytes, last.CopiedBytes)
+			}
+		}
+	}
+}
+
+// clearRate keeps a rate, and so a time left, from being shown for a source that does not answer.
+func (s *session) clearRate(tracker *moveTracker) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if tracker.progress.GetRate() != 0 {
+		tracker.progress = proto.CloneOf(tracker.progress)
+		tracker.progress.Rate = 0
+	}
 }
