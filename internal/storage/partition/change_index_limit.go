@@ -5,8 +5,10 @@ import "github.com/porchester-graph/bulkmover/api/clusterpb"
 const (
 	minChangeIndexBytes = 4 << 20
 	maxChangeIndexBytes = 1 << 30
-	// RetainedChangeIndexBytes is the default of EngineConfig.RetainedChangeIndexBytes.
+	// RetainedChangeIndexBytes is the default of EngineConfig.RetainedChangeIndexBytes. That default rises to a store's
+	// size divided by retainedSizeDivisor, because a longer copy has more to lose and takes longer to repeat.
 	RetainedChangeIndexBytes = 4 << 30
+	retainedSizeDivisor      = 8
 	// minRetainedChangeIndexBytes lets a partition move off a disk that is nearly full.
 	minRetainedChangeIndexBytes = 32 << 20
 	// reservedFreeBytes is the disk space that retained changes and sweeps leave to writes.
@@ -33,7 +35,7 @@ func (s *Store) GetChangeIndexLimit() uint64 {
 	switch isAwaitingReadBack := s.isAwaitingReadBack(); {
 	case isAwaitingReadBack && moved != nil && state.Summary.Version > moved.Version:
 		// Until the read-back, a range repair may need the writes that the source's copy lacks, however full the disk is.
-		return s.engine.retainedChangeIndexBytes
+		return max(s.engine.retainedChangeIndexBytes, s.getRetainedChangeIndexLimit())
 	case isAwaitingReadBack || s.retainsChanges.Load():
 		return s.getRetainedChangeIndexLimit()
 	}
@@ -51,7 +53,14 @@ func (s *Store) getRetainedChangeIndexLimit() uint64 {
 	state := s.GetState()
 	diskLimitBytes := getChangeIndexBytes(state)/2 + s.engine.spareDiskBytes.Load()/2
 	return min(max(diskLimitBytes, minRetainedChangeIndexBytes, getRepairChangeIndexBytes(state)),
-		s.engine.retainedChangeIndexBytes)
+		s.engine.getMaxChangeIndexBytes(state.Summary.LogicalBytes))
+}
+
+func (e *Engine) getMaxChangeIndexBytes(logicalBytes uint64) uint64 {
+	if e.isChangeIndexLimitFixed {
+		return e.retainedChangeIndexBytes
+	}
+	return max(e.retainedChangeIndexBytes, logicalBytes/retainedSizeDivisor)
 }
 
 // NeedsChangeIndexTrim reports whether the change index is over its limit on a disk that may be too full for the write

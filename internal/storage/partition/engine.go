@@ -77,6 +77,7 @@ type Engine struct {
 	readerOptions sstable.ReaderOptions
 
 	retainedChangeIndexBytes uint64
+	isChangeIndexLimitFixed  bool
 	results                  resultCache
 	// spareDiskBytes is the free disk space above reservedFreeBytes.
 	spareDiskBytes atomic.Uint64
@@ -108,6 +109,7 @@ func NewEngine(config EngineConfig) *Engine {
 	coreCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
 		retainedChangeIndexBytes: cmp.Or(config.RetainedChangeIndexBytes, RetainedChangeIndexBytes),
+		isChangeIndexLimitFixed:  config.RetainedChangeIndexBytes != 0,
 		results:                  resultCache{epochSize: resultCacheEpochSize},
 
 		fs:                 cmp.Or(config.FS, vfs.Default),
