@@ -58,8 +58,6 @@ type StoreReplica struct {
 	isRepairing, isWaitingForFile atomic.Bool
 	// isFailing is true from a failed step, as on a full disk, until the copy advances or is idle.
 	isFailing atomic.Bool
-	// catchUp is what the leader's mover has left for its successor.
-	catchUp atomic.Pointer[clusterpb.CatchUpPeriod]
 	// isDisputed mirrors the machine's IsDisputed.
 	isDisputed atomic.Bool
 	// pendingTask is nil unless RunTask is waiting for run's goroutine.
@@ -150,10 +148,7 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	if c == nil {
 		return
 	}
-	if request.GetCatchUp() != nil {
-		c.catchUp.Store(request.CatchUp)
-	}
-	report.CatchUp, report.IsLagging = c.catchUp.Load(), c.IsLagging()
+	report.IsLagging = c.IsLagging()
 	report.WaitingForFile, report.IsDisputed = c.isWaitingForFile.Load(), c.isDisputed.Load()
 	store := c.getOpenStore()
 	if store == nil {

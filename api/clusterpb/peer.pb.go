@@ -1385,10 +1385,8 @@ type WatchStoreRequest struct {
 	EstimateWrittenBytes bool `protobuf:"varint,6,opt,name=estimate_written_bytes,json=estimateWrittenBytes,proto3" json:"estimate_written_bytes,omitempty"`
 	// Makes the receiver recompute its digest from its records, because a copy of them had another digest.
 	RequestsRescan bool `protobuf:"varint,20,opt,name=requests_rescan,json=requestsRescan,proto3" json:"requests_rescan,omitempty"`
-	// When set, the copy keeps it in memory for its later reports.
-	CatchUp       *CatchUpPeriod `protobuf:"bytes,21,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchStoreRequest) Reset() {
@@ -1470,117 +1468,6 @@ func (x *WatchStoreRequest) GetRequestsRescan() bool {
 	return false
 }
 
-func (x *WatchStoreRequest) GetCatchUp() *CatchUpPeriod {
-	if x != nil {
-		return x.CatchUp
-	}
-	return nil
-}
-
-// CatchUpPeriod carries a mover's measurement of its backlog to the source's next leader. Lags are in log entries.
-type CatchUpPeriod struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	MoveId         uint64                 `protobuf:"varint,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
-	SentBytes      uint64                 `protobuf:"varint,2,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	StartedUnixMs  int64                  `protobuf:"varint,3,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
-	ObservedUnixMs int64                  `protobuf:"varint,4,opt,name=observed_unix_ms,json=observedUnixMs,proto3" json:"observed_unix_ms,omitempty"`
-	// The latest observation with a backlog.
-	BacklogUnixMs int64   `protobuf:"varint,5,opt,name=backlog_unix_ms,json=backlogUnixMs,proto3" json:"backlog_unix_ms,omitempty"`
-	PeakLag       float64 `protobuf:"fixed64,6,opt,name=peak_lag,json=peakLag,proto3" json:"peak_lag,omitempty"`
-	// The integral of the lag over the period.
-	LagSeconds float64 `protobuf:"fixed64,7,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
-	// 0 in the first period.
-	PreviousLag   float64 `protobuf:"fixed64,8,opt,name=previous_lag,json=previousLag,proto3" json:"previous_lag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CatchUpPeriod) Reset() {
-	*x = CatchUpPeriod{}
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CatchUpPeriod) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CatchUpPeriod) ProtoMessage() {}
-
-func (x *CatchUpPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CatchUpPeriod.ProtoReflect.Descriptor instead.
-func (*CatchUpPeriod) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *CatchUpPeriod) GetMoveId() uint64 {
-	if x != nil {
-		return x.MoveId
-	}
-	return 0
-}
-
-func (x *CatchUpPeriod) GetSentBytes() uint64 {
-	if x != nil {
-		return x.SentBytes
-	}
-	return 0
-}
-
-func (x *CatchUpPeriod) GetStartedUnixMs() int64 {
-	if x != nil {
-		return x.StartedUnixMs
-	}
-	return 0
-}
-
-func (x *CatchUpPeriod) GetObservedUnixMs() int64 {
-	if x != nil {
-		return x.ObservedUnixMs
-	}
-	return 0
-}
-
-func (x *CatchUpPeriod) GetBacklogUnixMs() int64 {
-	if x != nil {
-		return x.BacklogUnixMs
-	}
-	return 0
-}
-
-func (x *CatchUpPeriod) GetPeakLag() float64 {
-	if x != nil {
-		return x.PeakLag
-	}
-	return 0
-}
-
-func (x *CatchUpPeriod) GetLagSeconds() float64 {
-	if x != nil {
-		return x.LagSeconds
-	}
-	return 0
-}
-
-func (x *CatchUpPeriod) GetPreviousLag() float64 {
-	if x != nil {
-		return x.PreviousLag
-	}
-	return 0
-}
-
 type StoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The catalog's applied index, and its content for this partition and store.
@@ -1617,8 +1504,6 @@ type StoreReport struct {
 	IsDisputed bool `protobuf:"varint,19,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
 	// The term of the entry at catalog_index.
 	CatalogTerm uint64 `protobuf:"varint,20,opt,name=catalog_term,json=catalogTerm,proto3" json:"catalog_term,omitempty"`
-	// That of the latest WatchStoreRequest which had one.
-	CatchUp *CatchUpPeriod `protobuf:"bytes,30,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// Whether the copy answers no client.
 	IsLagging bool `protobuf:"varint,32,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	// Catalog.restore_count. The indexes of reports with different counts can belong to different histories.
@@ -1637,7 +1522,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1534,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[18]
+	mi := &file_clusterpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1547,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreReport) GetCatalogIndex() uint64 {
@@ -1805,13 +1690,6 @@ func (x *StoreReport) GetCatalogTerm() uint64 {
 	return 0
 }
 
-func (x *StoreReport) GetCatchUp() *CatchUpPeriod {
-	if x != nil {
-		return x.CatchUp
-	}
-	return nil
-}
-
 func (x *StoreReport) GetIsLagging() bool {
 	if x != nil {
 		return x.IsLagging
@@ -1869,7 +1747,7 @@ type ChangeBacklog struct {
 
 func (x *ChangeBacklog) Reset() {
 	*x = ChangeBacklog{}
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1759,7 @@ func (x *ChangeBacklog) String() string {
 func (*ChangeBacklog) ProtoMessage() {}
 
 func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[19]
+	mi := &file_clusterpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1772,7 @@ func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
 func (*ChangeBacklog) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeBacklog) GetIndexBytes() uint64 {
@@ -1928,7 +1806,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +1818,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[20]
+	mi := &file_clusterpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +1831,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRangeRequest) GetStoreId() uint64 {
@@ -1980,7 +1858,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +1870,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[21]
+	mi := &file_clusterpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +1883,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitRangeResponse) GetRanges() []*KeyRange {
@@ -2044,7 +1922,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +1934,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[22]
+	mi := &file_clusterpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +1947,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportRequest) GetStoreId() uint64 {
@@ -2193,7 +2071,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2083,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[23]
+	mi := &file_clusterpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2096,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportResponse) GetTransfer() *Transfer {
@@ -2258,7 +2136,7 @@ type ReleaseExportRequest struct {
 
 func (x *ReleaseExportRequest) Reset() {
 	*x = ReleaseExportRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2148,7 @@ func (x *ReleaseExportRequest) String() string {
 func (*ReleaseExportRequest) ProtoMessage() {}
 
 func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[24]
+	mi := &file_clusterpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2161,7 @@ func (x *ReleaseExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseExportRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseExportRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseExportRequest) GetFile() *File {
@@ -2305,7 +2183,7 @@ type EncodedPeerAddress struct {
 
 func (x *EncodedPeerAddress) Reset() {
 	*x = EncodedPeerAddress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2195,7 @@ func (x *EncodedPeerAddress) String() string {
 func (*EncodedPeerAddress) ProtoMessage() {}
 
 func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[25]
+	mi := &file_clusterpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2208,7 @@ func (x *EncodedPeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedPeerAddress.ProtoReflect.Descriptor instead.
 func (*EncodedPeerAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EncodedPeerAddress) GetGroup() uint64 {
@@ -2377,7 +2255,7 @@ type StageFileRequest struct {
 
 func (x *StageFileRequest) Reset() {
 	*x = StageFileRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[26]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2267,7 @@ func (x *StageFileRequest) String() string {
 func (*StageFileRequest) ProtoMessage() {}
 
 func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[26]
+	mi := &file_clusterpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2280,7 @@ func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
 func (*StageFileRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StageFileRequest) GetStoreId() uint64 {
@@ -2478,7 +2356,7 @@ type LimitStagingRateRequest struct {
 
 func (x *LimitStagingRateRequest) Reset() {
 	*x = LimitStagingRateRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[27]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2368,7 @@ func (x *LimitStagingRateRequest) String() string {
 func (*LimitStagingRateRequest) ProtoMessage() {}
 
 func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[27]
+	mi := &file_clusterpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2381,7 @@ func (x *LimitStagingRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStagingRateRequest.ProtoReflect.Descriptor instead.
 func (*LimitStagingRateRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LimitStagingRateRequest) GetStoreId() uint64 {
@@ -2534,7 +2412,7 @@ type CallProgress struct {
 
 func (x *CallProgress) Reset() {
 	*x = CallProgress{}
-	mi := &file_clusterpb_peer_proto_msgTypes[28]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2424,7 @@ func (x *CallProgress) String() string {
 func (*CallProgress) ProtoMessage() {}
 
 func (x *CallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[28]
+	mi := &file_clusterpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2437,7 @@ func (x *CallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallProgress.ProtoReflect.Descriptor instead.
 func (*CallProgress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CallProgress) GetCompletedBytes() uint64 {
@@ -2598,7 +2476,7 @@ type ApplyRepairRequest struct {
 
 func (x *ApplyRepairRequest) Reset() {
 	*x = ApplyRepairRequest{}
-	mi := &file_clusterpb_peer_proto_msgTypes[29]
+	mi := &file_clusterpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2488,7 @@ func (x *ApplyRepairRequest) String() string {
 func (*ApplyRepairRequest) ProtoMessage() {}
 
 func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[29]
+	mi := &file_clusterpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2501,7 @@ func (x *ApplyRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRepairRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRepairRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApplyRepairRequest) GetKind() isApplyRepairRequest_Kind {
@@ -2697,7 +2575,7 @@ type WarmCacheRequest_Reads struct {
 
 func (x *WarmCacheRequest_Reads) Reset() {
 	*x = WarmCacheRequest_Reads{}
-	mi := &file_clusterpb_peer_proto_msgTypes[32]
+	mi := &file_clusterpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2587,7 @@ func (x *WarmCacheRequest_Reads) String() string {
 func (*WarmCacheRequest_Reads) ProtoMessage() {}
 
 func (x *WarmCacheRequest_Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[32]
+	mi := &file_clusterpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2639,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[33]
+	mi := &file_clusterpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2651,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[33]
+	mi := &file_clusterpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2664,7 @@ func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest_Changes.ProtoReflect.Descriptor instead.
 func (*ExportRequest_Changes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_peer_proto_rawDescGZIP(), []int{22, 0}
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ExportRequest_Changes) GetFrom() uint64 {
@@ -2941,7 +2819,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"maintained\x18\x01 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\n" +
 	"maintained\x127\n" +
-	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\xca\x02\n" +
+	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\x90\x02\n" +
 	"\x11WatchStoreRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x1f\n" +
@@ -2950,20 +2828,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12#\n" +
 	"\rchanges_after\x18\x05 \x01(\x04R\fchangesAfter\x124\n" +
 	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\x12'\n" +
-	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescan\x12>\n" +
-	"\bcatch_up\x18\x15 \x01(\v2#.bulkmover.cluster.v1.CatchUpPeriodR\acatchUp\"\xa0\x02\n" +
-	"\rCatchUpPeriod\x12\x17\n" +
-	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1d\n" +
-	"\n" +
-	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12&\n" +
-	"\x0fstarted_unix_ms\x18\x03 \x01(\x03R\rstartedUnixMs\x12(\n" +
-	"\x10observed_unix_ms\x18\x04 \x01(\x03R\x0eobservedUnixMs\x12&\n" +
-	"\x0fbacklog_unix_ms\x18\x05 \x01(\x03R\rbacklogUnixMs\x12\x19\n" +
-	"\bpeak_lag\x18\x06 \x01(\x01R\apeakLag\x12\x1f\n" +
-	"\vlag_seconds\x18\a \x01(\x01R\n" +
-	"lagSeconds\x12!\n" +
-	"\fprevious_lag\x18\b \x01(\x01R\vpreviousLag\"\x90\n" +
-	"\n" +
+	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescanJ\x04\b\x15\x10\x16\"\xd6\t\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2987,15 +2852,14 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x11has_damaged_table\x18\x12 \x01(\bR\x0fhasDamagedTable\x12\x1f\n" +
 	"\vis_disputed\x18\x13 \x01(\bR\n" +
 	"isDisputed\x12!\n" +
-	"\fcatalog_term\x18\x14 \x01(\x04R\vcatalogTerm\x12>\n" +
-	"\bcatch_up\x18\x1e \x01(\v2#.bulkmover.cluster.v1.CatchUpPeriodR\acatchUp\x12\x1d\n" +
+	"\fcatalog_term\x18\x14 \x01(\x04R\vcatalogTerm\x12\x1d\n" +
 	"\n" +
 	"is_lagging\x18  \x01(\bR\tisLagging\x12#\n" +
 	"\rrestore_count\x18( \x01(\x04R\frestoreCount\x12L\n" +
 	"\x12unreadable_records\x18) \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x11unreadableRecords\x12!\n" +
 	"\fis_restoring\x18* \x01(\bR\visRestoring\x12G\n" +
 	"\x0eoutdated_state\x18n \x01(\v2 .bulkmover.cluster.v1.StoreStateR\routdatedState\x12&\n" +
-	"\x0eexports_chunks\x18\xaa\x01 \x01(\bR\rexportsChunksJ\x04\b\x1f\x10 \"\x81\x01\n" +
+	"\x0eexports_chunks\x18\xaa\x01 \x01(\bR\rexportsChunksJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
@@ -3080,7 +2944,7 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                     // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                 // 1: bulkmover.cluster.v1.RaftBatch
@@ -3100,101 +2964,98 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*VerifyStoreRequest)(nil),        // 15: bulkmover.cluster.v1.VerifyStoreRequest
 	(*VerifyStoreResponse)(nil),       // 16: bulkmover.cluster.v1.VerifyStoreResponse
 	(*WatchStoreRequest)(nil),         // 17: bulkmover.cluster.v1.WatchStoreRequest
-	(*CatchUpPeriod)(nil),             // 18: bulkmover.cluster.v1.CatchUpPeriod
-	(*StoreReport)(nil),               // 19: bulkmover.cluster.v1.StoreReport
-	(*ChangeBacklog)(nil),             // 20: bulkmover.cluster.v1.ChangeBacklog
-	(*SplitRangeRequest)(nil),         // 21: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),        // 22: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),             // 23: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),            // 24: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),      // 25: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),        // 26: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),          // 27: bulkmover.cluster.v1.StageFileRequest
-	(*LimitStagingRateRequest)(nil),   // 28: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*CallProgress)(nil),              // 29: bulkmover.cluster.v1.CallProgress
-	(*ApplyRepairRequest)(nil),        // 30: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                               // 31: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	nil,                               // 32: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	(*WarmCacheRequest_Reads)(nil),    // 33: bulkmover.cluster.v1.WarmCacheRequest.Reads
-	(*ExportRequest_Changes)(nil),     // 34: bulkmover.cluster.v1.ExportRequest.Changes
-	(*Member)(nil),                    // 35: bulkmover.cluster.v1.Member
-	(*messagepb.NodeStatus)(nil),      // 36: bulkmover.v1.NodeStatus
-	(*LeadershipReport)(nil),          // 37: bulkmover.cluster.v1.LeadershipReport
-	(*LogPosition)(nil),               // 38: bulkmover.cluster.v1.LogPosition
-	(*LogState)(nil),                  // 39: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),              // 40: bulkmover.cluster.v1.GroupAddress
-	(*GroupProgress)(nil),             // 41: bulkmover.cluster.v1.GroupProgress
-	(*OutgoingMove)(nil),              // 42: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),    // 43: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                   // 44: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),           // 45: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),               // 46: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                // 47: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                  // 48: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 49: bulkmover.cluster.v1.Transfer
-	(*messagepb.Mutation)(nil),        // 50: bulkmover.v1.Mutation
-	(*File)(nil),                      // 51: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 52: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 53: bulkmover.cluster.v1.SnapshotBound
+	(*StoreReport)(nil),               // 18: bulkmover.cluster.v1.StoreReport
+	(*ChangeBacklog)(nil),             // 19: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),         // 20: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),        // 21: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),             // 22: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),            // 23: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),      // 24: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),        // 25: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),          // 26: bulkmover.cluster.v1.StageFileRequest
+	(*LimitStagingRateRequest)(nil),   // 27: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*CallProgress)(nil),              // 28: bulkmover.cluster.v1.CallProgress
+	(*ApplyRepairRequest)(nil),        // 29: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                               // 30: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                               // 31: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	(*WarmCacheRequest_Reads)(nil),    // 32: bulkmover.cluster.v1.WarmCacheRequest.Reads
+	(*ExportRequest_Changes)(nil),     // 33: bulkmover.cluster.v1.ExportRequest.Changes
+	(*Member)(nil),                    // 34: bulkmover.cluster.v1.Member
+	(*messagepb.NodeStatus)(nil),      // 35: bulkmover.v1.NodeStatus
+	(*LeadershipReport)(nil),          // 36: bulkmover.cluster.v1.LeadershipReport
+	(*LogPosition)(nil),               // 37: bulkmover.cluster.v1.LogPosition
+	(*LogState)(nil),                  // 38: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),              // 39: bulkmover.cluster.v1.GroupAddress
+	(*GroupProgress)(nil),             // 40: bulkmover.cluster.v1.GroupProgress
+	(*OutgoingMove)(nil),              // 41: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 42: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 43: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),           // 44: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 45: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 46: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                  // 47: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 48: bulkmover.cluster.v1.Transfer
+	(*messagepb.Mutation)(nil),        // 49: bulkmover.v1.Mutation
+	(*File)(nil),                      // 50: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 51: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 52: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	35, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
-	35, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	31, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	36, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	34, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
+	34, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	30, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	35, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	3,  // 4: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	37, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
-	35, // 6: bulkmover.cluster.v1.ReplicaStatus.newest_members:type_name -> bulkmover.cluster.v1.Member
-	38, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
-	35, // 8: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	32, // 9: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	35, // 10: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	39, // 11: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	36, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
+	34, // 6: bulkmover.cluster.v1.ReplicaStatus.newest_members:type_name -> bulkmover.cluster.v1.Member
+	37, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
+	34, // 8: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	31, // 9: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	34, // 10: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	38, // 11: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
 	7,  // 12: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
 	5,  // 13: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
 	6,  // 14: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
-	38, // 15: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
-	33, // 16: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
-	40, // 17: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	40, // 18: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
-	41, // 19: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
-	42, // 20: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	43, // 21: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	44, // 22: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	44, // 23: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	18, // 24: bulkmover.cluster.v1.WatchStoreRequest.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
-	35, // 25: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	45, // 26: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	46, // 27: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	47, // 28: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	20, // 29: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	18, // 30: bulkmover.cluster.v1.StoreReport.catch_up:type_name -> bulkmover.cluster.v1.CatchUpPeriod
-	44, // 31: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
-	47, // 32: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
-	48, // 33: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	48, // 34: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	48, // 35: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	34, // 36: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 37: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	49, // 38: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	47, // 39: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	50, // 40: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	51, // 41: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	51, // 42: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	26, // 43: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 44: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	26, // 45: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	24, // 46: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	49, // 47: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	47, // 48: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	52, // 49: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	52, // 50: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	53, // 51: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	37, // 15: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
+	32, // 16: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	39, // 17: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	39, // 18: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
+	40, // 19: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	41, // 20: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	42, // 21: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	43, // 22: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	43, // 23: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	34, // 24: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	44, // 25: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	45, // 26: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	46, // 27: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	19, // 28: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	43, // 29: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
+	46, // 30: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
+	47, // 31: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	47, // 32: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	47, // 33: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	33, // 34: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 35: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	48, // 36: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	46, // 37: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	49, // 38: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	50, // 39: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	50, // 40: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	25, // 41: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 42: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	25, // 43: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	23, // 44: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	48, // 45: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	46, // 46: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	51, // 47: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	51, // 48: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	52, // 49: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -3206,11 +3067,11 @@ func file_clusterpb_peer_proto_init() {
 	file_clusterpb_leadership_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_group_progress_proto_init()
-	file_clusterpb_peer_proto_msgTypes[22].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[21].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
 	}
-	file_clusterpb_peer_proto_msgTypes[29].OneofWrappers = []any{
+	file_clusterpb_peer_proto_msgTypes[28].OneofWrappers = []any{
 		(*ApplyRepairRequest_RestartIndex)(nil),
 		(*ApplyRepairRequest_Transfer)(nil),
 		(*ApplyRepairRequest_Finish)(nil),
@@ -3221,7 +3082,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,26 +87,17 @@ func (m *Mover) stepCopy() {
 	if !hasChunksLeft {
 		lag := getIncrease(state.Move.GetChangesThrough(), m.sources.GetNewestReport().GetState().GetAppliedIndex())
 		m.copy.stragglers.recordLag(m.calls.Now, m.session.HasChangeBacklog(), lag)
-		m.abortIfBacklogPersists(m.session.HasChangeBacklog(), lag)
+		m.copy.catchUp.recordState(m.calls.Now, m.session.HasChangeBacklog(), m.sources.GetNewestReport().GetWrittenBytesPerSecond())
 		m.stepCatchUp()
 		return
 	}
-	m.startChanges(m.selectCopyChangesInterval())
+	m.startChanges(copyChangesInterval)
 	if m.waitReason = m.pauseForRepair(); m.waitReason == "" {
 		if !m.copy.windowBlock.isDraining() {
 			m.startChunks()
 		}
 		m.excludeWindowBlockers()
 	}
-}
-
-// selectCopyChangesInterval is short near the end of the copy, because the cutover waits for the changes that are left.
-func (m *Mover) selectCopyChangesInterval() time.Duration {
-	copiedBytes, totalBytes := m.getCopiedAndTotalBytes()
-	if float64(totalBytes-copiedBytes) < m.meter.getRates().copied*copyChangesInterval.Seconds() {
-		return holdChangesInterval
-	}
-	return copyChangesInterval
 }
 
 // stepWindow advances the items in flight. It returns false until the checkpoint is known.
@@ -161,7 +152,7 @@ func (m *Mover) listReceivers() []clusterpb.PeerAddress {
 	var addresses []clusterpb.PeerAddress
 	for _, replica := range m.destination.watcher.Replicas {
 		excluded := m.copy.exclusions[replica.Address]
-		if m.destination.hasApplied(replica, excluded.index) && !m.calls.Now.Before(excluded.endsAt) &&
+		if m.destination.hasApplied(replica, excluded.index) && !replica.Report.DiskLow && !m.calls.Now.Before(excluded.endsAt) &&
 			m.destination.getLagBytes(replica) <= m.copy.lagLimit.getLogicalBytes() {
 			addresses = append(addresses, replica.Address)
 		}
@@ -281,27 +272,33 @@ func (m *Mover) finishIfApplied(item *transfer.Item) {
 	delete(m.copy.proposedAt, item)
 	if !item.IsChunk() {
 		m.cutover.recordChanges(item, m.calls.Now)
-		m.copy.catchUp.sentBytes += item.GetLogicalBytes()
+		m.copy.catchUp.sentBytes += float64(item.GetLogicalBytes())
 	}
 }
 
 // findCopyWaitReason returns why no new item may start, or "".
 func (m *Mover) findCopyWaitReason() string {
-	if replica := m.findLowDisk(); replica != nil {
+	if replica := m.findBlockingLowDisk(); replica != nil {
 		return fmt.Sprintf("node %d: disk space", replica.NodeID)
 	}
-	receivers := m.listReceivers()
-	if !m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool {
-		return slices.Contains(receivers, replica.Address)
-	}) {
+	if !m.hasReceivingMajority() {
 		return fmt.Sprintf("waiting for a current majority of group %d", m.move.Spec.Destination.Id)
 	}
 	return ""
 }
 
-func (m *Mover) findLowDisk() *transfer.WatchedReplica {
+func (m *Mover) hasReceivingMajority() bool {
+	receivers := m.listReceivers()
+	return m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool {
+		return slices.Contains(receivers, replica.Address)
+	})
+}
+
+// findBlockingLowDisk returns a replica with a low disk if the others are no majority. Otherwise such a replica is left
+// behind, like one that is down.
+func (m *Mover) findBlockingLowDisk() *transfer.WatchedReplica {
 	for _, replica := range m.destination.listLiveMembers() {
-		if replica.Report.DiskLow {
+		if replica.Report.DiskLow && !m.hasReceivingMajority() {
 			return replica
 		}
 	}

@@ -21,6 +21,8 @@ import (
 const (
 	sourceWatchInterval = 100 * time.Millisecond
 	idleWatchInterval   = 250 * time.Millisecond
+	// A copy that only waits for the end of its retention can do so for days, beside hundreds of others.
+	keptStepInterval, keptWatchInterval = time.Second, 5 * time.Second
 )
 
 // Config is the same for every move of a node.
@@ -95,7 +97,7 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 	if move == nil || move.Finished {
 		return true
 	}
-	m.move, m.sourceGroup, m.waitReason = move, sourceGroup, ""
+	m.move, m.sourceGroup, m.waitReason, m.calls.IdleStepInterval = move, sourceGroup, "", 0
 	if m.destination.forgetAbandonedHistory() {
 		m.endSession()
 	}
@@ -281,6 +283,8 @@ func (m *Mover) stepRetained() {
 		extension := newDecisionCommand(m.move)
 		extension.GetActivate().ExtendsRetention = true
 		m.destination.proposeCommand(extension, nil)
+	case isReadBack && deadline-m.calls.Now.UnixMilli() > 2*keptWatchInterval.Milliseconds():
+		m.calls.IdleStepInterval, m.destination.watcher.Interval = keptStepInterval, keptWatchInterval
 	}
 }
 

@@ -145,6 +145,9 @@ func (m *Mover) GetProgress() *messagepb.MoveProgress {
 		LimitedBy:        m.findLimit(),
 		PauseAllowanceMs: m.getPauseAllowanceMs(rates.changeIndex),
 	}
+	if m.session != nil && !m.hasReceivingMajority() {
+		progress.Rate = 0 // The average outlasts the copy by seconds.
+	}
 	progress.CopiedBytes, progress.TotalBytes = m.getCopiedAndTotalBytes()
 	progress.CopiedBytesUnknown = state == nil &&
 		(m.destination.latest == nil || m.destination.latest.Partition.GetIncoming().GetId() == m.move.Spec.Id)
@@ -152,7 +155,7 @@ func (m *Mover) GetProgress() *messagepb.MoveProgress {
 		progress.LagWrites = estimateLagWrites(m.sources.GetNewestReport().GetState(), state, m.meter.writesPerEntry)
 	}
 	switch {
-	case m.findLowDisk() != nil:
+	case m.findBlockingLowDisk() != nil:
 		progress.State = messagepb.MoveState_MOVE_STATE_PAUSED
 	case m.isCaughtUp() && m.hasRecentChanges() && m.move.Spec.Options.GetHoldCutover():
 		progress.State = messagepb.MoveState_MOVE_STATE_READY
@@ -208,7 +211,7 @@ func (m *Mover) findLimit() string {
 		}
 		return reason
 	}
-	if reason := m.describeRateLimit(); reason != "" {
+	if reason := cmp.Or(m.describeRateLimit(), m.describeOutrun()); reason != "" {
 		return reason
 	}
 	if keyrange.IsFull(m.destination.state.GetCoverage()) && m.session.HasChangeBacklog() {

@@ -41,6 +41,8 @@ type outstandingCall struct {
 type Calls struct {
 	// Now is the time of the event that is being handled. The environment sets it.
 	Now time.Time
+	// IdleStepInterval, unless it is 0, replaces StepInterval. A state machine sets it while nothing is urgent.
+	IdleStepInterval time.Duration
 
 	lastID      uint64
 	outstanding map[uint64]*outstandingCall
@@ -128,3 +130,6 @@ func (c *Calls) Drain() (started []Call, cancelled []uint64) {
 	c.started, c.cancelled = nil, nil
 	return started, cancelled
 }
+
+// GetStepInterval returns the longest time until the next step.
+func (c *Calls) GetStepInterval() time.Duration { return max(c.IdleStepInterval, StepInterval) }

@@ -10,7 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// StepInterval is the longest time between two steps of a state machine.
+// StepInterval is the longest time between two steps of a state machine that is not idle.
 const StepInterval = 20 * time.Millisecond
 
 // Executor performs one call: it passes the request to the move.PeerService at the call's address, which can be
@@ -32,9 +32,14 @@ func Run(ctx context.Context, calls *Calls, execute Executor, step func() (isDon
 	type progress struct{ id, completedBytes uint64 }
 	results, progressReports := make(chan result), make(chan progress)
 	cancels := map[uint64]context.CancelFunc{}
-	ticker := time.NewTicker(StepInterval)
+	interval := StepInterval
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for calls.Now = time.Now(); !step(); {
+		if interval != calls.GetStepInterval() {
+			interval = calls.GetStepInterval()
+			ticker.Reset(interval)
+		}
 		started, cancelled := calls.Drain()
 		for _, call := range started {
 			callContext, cancel := newCallContext(ctx, call.Timeout)

@@ -48,8 +48,6 @@ type Watcher struct {
 	Interval time.Duration
 	// ChangesAfter, unless it is 0, makes the reports measure the changes after that log index.
 	ChangesAfter uint64
-	// CatchUp, unless it is nil, is left with each replica. Calls share it, so it must be replaced and not modified.
-	CatchUp *clusterpb.CatchUpPeriod
 }
 
 // NewWatcher returns a Watcher for store storeID, or for the partition's current store if it is 0.
@@ -82,9 +80,7 @@ func (w *Watcher) Step(addresses []clusterpb.PeerAddress) {
 }
 
 func (w *Watcher) startWatch(replica *WatchedReplica) {
-	request := &clusterpb.WatchStoreRequest{
-		Partition: w.partition, StoreId: w.storeID, ChangesAfter: w.ChangesAfter, CatchUp: w.CatchUp,
-	}
+	request := &clusterpb.WatchStoreRequest{Partition: w.partition, StoreId: w.storeID, ChangesAfter: w.ChangesAfter}
 	if replica.IsLive {
 		request.AfterIndex, request.WaitMs = replica.Report.GetState().GetAppliedIndex(), uint64(watchWait.Milliseconds())
 	}

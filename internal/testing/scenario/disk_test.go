@@ -111,10 +111,12 @@ func TestMovePausesBeforeDiskFills(t *testing.T) {
 		return err
 	})
 
-	follower := c.getFollower(destinationGroup)
-	id = pauseMoveForSpace(follower)
-	c.setFaults(faultinject.Faults{}, follower)
+	// The move continues once a majority has space.
+	majority := listInitialMembers(destinationGroup)[:2]
+	id = pauseMoveForSpace(majority...)
+	c.setFaults(faultinject.Faults{}, majority[0])
 	c.waitForCompletion(id)
+	c.setFaults(faultinject.Faults{}, majority[1])
 	stopTraffic()
 	c.checkPartition(model, destinationGroup)
 	c.checkPartition(resident, destinationGroup)

@@ -27,8 +27,6 @@ type moveRecord struct {
 	hasEnded, isFinished bool
 	// isDigestCorrupted is set by a test that expects the move to abort for a mismatch.
 	isDigestCorrupted bool
-	// isOutrun is set by a test that expects the move to abort because the writes are faster.
-	isOutrun bool
 
 	sourceStoreID, destinationStoreID uint64
 	decision                          clusterpb.OutgoingMove_Decision
@@ -111,9 +109,6 @@ func (s *simulation) classifyAbort(move *moveRecord) string {
 	}
 	if move.isDigestCorrupted {
 		causes = []string{"digest mismatch"}
-	}
-	if move.isOutrun {
-		causes = []string{"cannot catch up"}
 	}
 	if move.destination.nodes[0].usedDiskBytes > 0 {
 		causes = []string{"the partition needs"}

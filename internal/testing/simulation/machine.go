@@ -37,7 +37,7 @@ func (n *node) startMachine(name string, calls *transfer.Calls, step func() bool
 	var tick func()
 	tick = func() {
 		if !m.isStopped {
-			n.runAfter(transfer.StepInterval, tick)
+			n.runAfter(calls.GetStepInterval(), tick)
 			m.runStep()
 		}
 	}

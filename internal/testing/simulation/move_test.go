@@ -145,12 +145,8 @@ func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
 			overwrites.isStopped = true
 			s.waitForCommit(move, progressTimeout)
 		},
-		"it aborts if the writes continue": func(s *simulation, move *moveRecord, overwrites *workload) {
-			move.isOutrun = true
-			s.waitForAbort(move, "cannot catch up")
-			if overwrites.isStopped = true; move.frozenAt != 0 {
-				s.failf("the move froze at %s", move.frozenAt)
-			}
+		"it waits while the writes continue": func(s *simulation, move *moveRecord, overwrites *workload) {
+			s.requireOutrunThenCommit(move, func() { overwrites.isStopped = true })
 		},
 		"it aborts if the backlog exceeds the change index": func(s *simulation, move *moveRecord, overwrites *workload) {
 			s.retainedChangeIndexLimit = 1000
@@ -168,7 +164,6 @@ func TestNoFreezeWhileWritesOutrunTheMove(t *testing.T) {
 				s.startWorkload(s.models[0], overwrites)
 				move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
 				s.runFor(45 * time.Second)
-				// A short hold restarts the minute after which an outrun move aborts.
 				move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = true })
 				s.runFor(2 * time.Second)
 				move.editOptions(func(options *bulkmoverpb.MoveOptions) { options.HoldCutover = false })

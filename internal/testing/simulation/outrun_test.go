@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -17,14 +18,40 @@ func (s *simulation) startOutrunMove(options *bulkmoverpb.MoveOptions) *moveReco
 	return move
 }
 
-func TestMoveThatCannotCatchUpAborts(t *testing.T) {
+func (m *moveRecord) isReportedAsOutrun() bool {
+	leader := m.source.getLeader()
+	return leader != nil && leader.movers[m.spec.Id] != nil &&
+		strings.Contains(leader.movers[m.spec.Id].getProgress().(*bulkmoverpb.MoveProgress).LimitedBy, "cannot catch up")
+}
+
+// requireOutrunThenCommit requires that move reports its state within 2 minutes, and then keeps its copy for 3 more.
+func (s *simulation) requireOutrunThenCommit(move *moveRecord, stopWrites func()) {
+	s.pollUntil("the move is reported as outrun", 2*time.Minute, move.isReportedAsOutrun)
+	if s.runFor(3 * time.Minute); move.hasEnded || move.frozenAt != 0 {
+		s.failf("the move froze at %s, or ended with the reason %q", move.frozenAt, move.abortReason)
+	}
+	stopWrites()
+	s.waitForCommit(move, progressTimeout)
+	s.requireRestartCount(0)
+}
+
+func TestMoveThatCannotCatchUpSaysSoAndWaitsForFewerWrites(t *testing.T) {
 	runScenario(t, newOverwriteConfig(), time.Hour, func(s *simulation) {
-		defer s.startOverwrites()()
-		move := s.startOutrunMove(&bulkmoverpb.MoveOptions{})
-		move.isOutrun = true
-		if s.waitForAbort(move, "cannot catch up"); move.frozenAt != 0 {
-			s.failf("the move froze at %s", move.frozenAt)
+		stopWrites := s.startOverwrites()
+		s.requireOutrunThenCommit(s.startOutrunMove(&bulkmoverpb.MoveOptions{}), stopWrites)
+	})
+}
+
+// The destination receives at four fifths of the write rate.
+func TestNarrowlyOutrunMoveSaysSo(t *testing.T) {
+	config := newOverwriteConfig()
+	config.partitions[0].keyCount = 3000
+	runScenario(t, config, time.Hour, func(s *simulation) {
+		stopWrites, move := s.startOverwrites(), s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		for _, n := range move.destination.nodes {
+			n.rateDivisor = s.bytesPerSecond / (overwriteBytesPerSecond * 4 / 5)
 		}
+		s.requireOutrunThenCommit(move, stopWrites)
 	})
 }
 
@@ -54,23 +81,19 @@ func TestLargeMoveOutlastsABurstOfWrites(t *testing.T) {
 	})
 }
 
-// An overloaded source replaces its leader more often than a period ends.
-func TestMoveThatCannotCatchUpAbortsAcrossLeaderChanges(t *testing.T) {
+// An overloaded source replaces its leader often.
+func TestMoveThatCannotCatchUpSaysSoUnderEachLeader(t *testing.T) {
 	runScenario(t, newOverwriteConfig(), time.Hour, func(s *simulation) {
-		defer s.startOverwrites()()
-		move := s.startOutrunMove(&bulkmoverpb.MoveOptions{})
-		move.isOutrun = true
+		stopWrites, move := s.startOverwrites(), s.startOutrunMove(&bulkmoverpb.MoveOptions{})
 		s.waitUntil("the coverage is full", 5*time.Minute,
 			func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
-		for range 15 {
-			if s.runUntil(20*time.Second, func() bool { return move.hasEnded }) {
-				s.waitForAbort(move, "cannot catch up")
-				return
-			}
+		for range 5 {
+			s.pollUntil("the move is reported as outrun", 20*time.Second, move.isReportedAsOutrun)
 			leader := move.source.getLeader()
 			leader.crashProcess(false)
 			leader.startProcess()
 		}
-		s.failf("the move has not ended under 15 leaders")
+		stopWrites()
+		s.waitForCommit(move, progressTimeout)
 	})
 }

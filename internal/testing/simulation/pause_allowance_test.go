@@ -11,7 +11,7 @@ func TestPauseHasAnAllowanceOnlyWhileTheDestinationCannotReceive(t *testing.T) {
 	runScenario(t, newConfig(1, 100), requestInterval, func(s *simulation) {
 		move := s.pauseInMidCopy()
 		for _, isDiskLow := range []bool{false, true, false} {
-			move.destination.getLeader().isDiskLow = isDiskLow
+			move.destination.setDiskLow(2, isDiskLow)
 			s.runFor(10 * time.Second)
 			progress := move.source.getLeader().movers[move.spec.Id].getProgress().(*bulkmoverpb.MoveProgress)
 			if (progress.PauseAllowanceMs > 0) != isDiskLow {

@@ -202,8 +202,6 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 			report.LeaderNodeId = n.leader.id
 		}
 		if local := n.copies[storeID]; local != nil {
-			local.catchUp = cmp.Or(request.CatchUp, local.catchUp)
-			report.CatchUp = local.catchUp
 			state := local.store.state
 			report.WaitingForFile, report.CopiedBytes, report.StoredBytes =
 				local.isWaitingForFile, state.Summary.LogicalBytes, state.Summary.LogicalBytes

@@ -74,11 +74,10 @@ func TestMoveAbortsBelowTheChangeIndexFloor(t *testing.T) {
 	config.retainedChangeIndexLimit = 1000
 	runScenario(t, config, requestInterval, func(s *simulation) {
 		move := s.pauseInMidCopy()
-		// A full disk keeps the paused move from sending its changes.
-		follower := move.destination.listFollowers()[0]
-		follower.isDiskLow = true
+		// A majority of full disks keeps the paused move from sending its changes.
+		move.destination.setDiskLow(2, true)
 		s.runFor(20 * time.Second)
-		follower.isDiskLow = false
+		move.destination.setDiskLow(groupSize, false)
 		move.setPaused(false)
 		s.waitForAbort(move, "no longer reaches back")
 	})

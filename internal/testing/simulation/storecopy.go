@@ -27,7 +27,6 @@ type storeCopy struct {
 	id      uint64
 	store   *store
 	machine *storemachine.Machine
-	catchUp *clusterpb.CatchUpPeriod
 
 	isUsable, isWaitingForFile, isRemoved bool
 	// isDamaged is true if the store is no basis for a repair.
