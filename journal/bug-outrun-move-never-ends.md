@@ -52,3 +52,7 @@ simulated seeds under 30 MB/s of writes. A stall cuts the destination's rate to 
 That passes the known issue's test, and aborts four moves that would have completed. It would not pass the original case either. In another trace of it,
 the lag fell from 4,400 writes at 24 s to 590 at 114 s, when the move sent at 16.3 MB/s under 15.4 MB/s of writes. It then stayed near 1,200, and the move aborted with both rates at 203 s.
 Nothing at 120 s told that move from one that was about to complete. Only slowing the writers would end it sooner.
+
+**The abort is gone.** All of that tuning existed because a wrong verdict discarded a complete copy. The move now keeps its copy and reports `cannot catch up` after 10 s of backlog at a write rate above 90% of its sending rate. A wrong
+verdict is then only a message, so the periods of lag, and the state that passed between leaders, are deleted. The cost is that such a move holds its slot and keeps sending until an operator acts, the writes fall or its change index overflows.
+`mover.TestOutrunIsReportedOnlyForALastingBacklogAtAComparableWriteRate` and `simulation/outrun_test.go` replace the tests above.

@@ -13,3 +13,5 @@ rates are measured; it was chosen, not tuned.
 **Test.** `TestRisingLagAbortsAMoveOnlyAtAComparableWriteRate` fails without the fix. The original case completed in 97 s, in one run.
 
 **Limit.** Above that quarter, the rule still counts entries, so it can abort a move that gains slowly or whose entries differ in size.
+
+Such a move [no longer aborts](bug-outrun-move-never-ends.md), and that entry names the test that replaces these.

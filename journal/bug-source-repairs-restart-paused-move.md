@@ -25,3 +25,6 @@ receive, or `--max-rate` is below the write rate (`simulation.TestKnownIssueOver
 
 Copying only the ranges whose digests differ would serve the first case, but seldom the second: scattered writes that fill 4 GiB of index change nearly every range of 32 MiB. It also needs a
 store that can give up a covered range during a move, and a repair that copies the change index needs a third kind of transfer. Both change the log's commands or the duties of a host, and were not built.
+
+**One low disk.** A live replica with a low disk stopped all changes, although the same replica stopped nothing when it was down. It is now left behind (`simulation.TestMoveKeepsItsCopyWhileOneDiskIsLow`, which replaces the known
+issue's test). The index's default limit is also an eighth of the partition where that exceeds 4 GiB, which had lasted 2.4 hours at 10,000 writes/s. An overflow without a receiving majority, or under `--max-rate`, still aborts.

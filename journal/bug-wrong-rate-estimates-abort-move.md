@@ -12,3 +12,5 @@ mover continues its predecessor's period, and could judge it by one sample of th
 **Tests.** `mover.TestBatchInFlightCountsTowardsTheSendingRate` and `TestBurstAfterALeaderChangeDoesNotAbortAMoveThatGains` failed before.
 
 **Cost.** A move that is narrowly outrun aborts later, and not while its source changes its leader more often than every 10 s.
+
+Such a move [no longer aborts](bug-outrun-move-never-ends.md), and that entry names the test that replaces these.

@@ -1,5 +1,7 @@
 # Carrying files: plain connections, grants, forwarding and a window per link
 
+The choice of senders has since been [replaced](transfer-routing.md).
+
 ## The problem
 
 On separate machines a move ran at 80-134 MB/s. The profile gave four fifths of its CPU time to gRPC and to wake-ups. The source, which

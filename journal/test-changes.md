@@ -250,3 +250,16 @@ Two tests had each failed once:
 The reviewer changed these, after a poll stopped [accepting an unknown incarnation](group-rebuild.md). `TestOnlyRecordedVotersCanRebuildGroup`, `TestRevokedMoveThatARebuiltDestinationActivatesIsCompleted` and
 `TestRolledBackSourceWaitsWhileItsOnlyWitnessIsDown` request the rebuild; the first also requires a refusal before that. `TestControlGroupWithoutItsVolumesDeniesNoPartition` and
 `TestEmptyRecordsDenyAndCreateNothingBesideAnEarlierCluster` now give the empty data group no sync marker.
+
+## Routing, low disks and outrun moves
+
+| Test | Change, and why |
+| --- | --- |
+| `TestChangeBatchesUseTheFewestWorkersThatKeepUp` | Workers are chosen for each batch, so it checks that choice instead of periods. |
+| `TestFollowersForwardPartOfTheFilesAndTheLeaderNone` | Now `TestEachChunkLeavesTheSourceOnceAndTheLeaderForwardsNone`, with exact counts. |
+| `TestFollowerThatIsBehindForwardsNothing` | It allows the first file on two links instead of one, because a forwarder now serves both other receivers. |
+| `TestOutdatedCopyOfAnArrivingStoreLetsItsMoveEnd` | It waits for a chunk instead of one byte. In three seeds an inline batch of 100 bytes ended the wait, and no file was lost. |
+| `TestMoveAbortsBelowTheChangeIndexFloor`, `TestPauseHasAnAllowanceOnlyWhileTheDestinationCannotReceive`, `TestMovePausesBeforeDiskFills` | Two disks are low instead of one, which no longer stops a move. |
+| The tests that expected an outrun move to abort | They require the report, 3 minutes without an end or a freeze, and a commit without a restart. The oracle no longer accepts that abort. Five unit tests of the abort became one of the report. |
+| `TestQueueProperties` | Its model includes the reserved slots. |
+| Two expected failures, on a low disk and on a narrowly outrun move | They are regression tests. |

@@ -103,7 +103,8 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.IntVar(&config.MaxMoves, "max-moves", 128, "control nodes: the moves that run at once in the cluster")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the lowest `LEVEL` to log: debug, info, warn or error")
 	flags.Var(newSizeValue(&config.ChangeIndexBytes), "change-index-size",
-		"the limit on the list of written keys that a partition keeps for a move or its reversal (default 4GiB)")
+		"the limit on the list of written keys that a partition keeps for a move or its reversal "+
+			"(default 4GiB, or an eighth of the partition if that is more)")
 	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size",
 		"for tests: a lower limit on the size of a transfer's files")
 	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate",
