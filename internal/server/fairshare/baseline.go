@@ -47,8 +47,8 @@ func (b *baseline) recordLatency(latency time.Duration) (isSlow bool) {
 
 // updateBaselines adds elapsed to the current period, and ends that after periodDuration. Latencies count only while no
 // overload distorts them. A partition without a baseline also accepts those beside a limited one.
-func (s *share) updateBaselines(elapsed time.Duration, load nodeLoad) {
-	isOverloaded := s.limit > 0 || s.backlog >= severeBacklog
+func (s *share) updateBaselines(now time.Time, elapsed time.Duration, load nodeLoad) {
+	isOverloaded := s.limit > 0 && now.Sub(s.delayedAt) <= usageTimeConstant || s.backlog >= severeBacklog
 	for kind := range s.kinds {
 		if b := &s.kinds[kind].baseline; isOverloaded || load == loadSaturated || load == loadLimited && b.p99s.count > 0 {
 			clear(b.latencies.Counts)

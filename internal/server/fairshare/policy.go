@@ -13,6 +13,9 @@ const (
 	// A partition may always use normalHeadroom times its normal usage, and minLimitPerCore of each core.
 	normalHeadroom  = 1.25
 	minLimitPerCore = 1.0 / 32
+	// Beside an interactive neighbor, a backlog over maxBurstBacklog is paced at once, because harm shows only after a
+	// delay. The rate is burstLimitPerCore of each core, or burstHeadroom times the partition's usage, so it doubles in 70 ms.
+	maxBurstBacklog, burstLimitPerCore, burstHeadroom = 0.010, 1.0 / 8, 2
 	// A limit begins once triggerSlowFraction of the neighbors' calls are slow. It then keeps that at targetSlowFraction.
 	triggerSlowFraction, targetSlowFraction = 0.03, 0.008
 	// priorSampleCount is added to the number of calls, and one slow call is ignored for the trigger.
@@ -103,9 +106,14 @@ func summarizeNeighbors(observations []observation, maxUsage float64) (summary n
 
 // controller is the state that the limits of a node share.
 type controller struct {
-	minLimit float64
+	coreCount float64
 	// holdSeconds must pass before a limit rises.
 	holdSeconds float64
+}
+
+// computeBurstLimit returns the rate of the calls over maxBurstBacklog, for a partition without a limit.
+func (c *controller) computeBurstLimit(o observation) float64 {
+	return max(burstLimitPerCore*c.coreCount, burstHeadroom*max(o.usage, o.normalUsage))
 }
 
 // computeFactor returns the change of the limits in an interval of length seconds. Slow calls are paid for with
@@ -121,7 +129,7 @@ func (c *controller) computeFactor(neighbors neighborSummary, seconds float64) f
 
 // decideLimits returns the limits after an interval of length elapsed. These hold for each limit:
 //   - It exists only while a neighbor is active, so an idle share is lent in full.
-//   - It is at least minLimit, the partition's normal usage with headroom, and the usage of any neighbor.
+//   - It is at least minLimitPerCore of the cores, the partition's normal usage with headroom, and the usage of any neighbor.
 //   - Above that, it rises while the neighbors keep their latency, and falls while they do not.
 func (c *controller) decideLimits(observations []observation, elapsed time.Duration) decision {
 	var maxUsage, limitSum, limitCount float64
@@ -157,7 +165,7 @@ func (c *controller) decideLimits(observations []observation, elapsed time.Durat
 		default:
 			limit = o.limit
 		}
-		lowestLimit := max(c.minLimit, normalHeadroom*o.normalUsage, neighbors.maxUsage)
+		lowestLimit := max(minLimitPerCore*c.coreCount, normalHeadroom*o.normalUsage, neighbors.maxUsage)
 		if limit > 0 {
 			result.limits[index] = max(limit, lowestLimit)
 		}

@@ -23,8 +23,8 @@ var ErrOverShare = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED,
 // Scheduler has a share for each partition that the node has served lately. It starts no goroutine and reads no clock,
 // so its decisions are a function of the calls that it is told of. It is safe for concurrent use.
 type Scheduler struct {
-	takeWriteTime func(partition string) time.Duration
-	// shares maps a client-visible name to its *share. Only RecordSuccess adds one, so each partition has existed.
+	host Host
+	// shares maps a client-visible name to its *share. Each was owned or served when it was added.
 	shares sync.Map
 	// interactiveCount is the number of shares with isInteractive.
 	interactiveCount atomic.Int64
@@ -35,10 +35,18 @@ type Scheduler struct {
 	updatedAt   atomic.Pointer[time.Time]
 }
 
-// New returns the scheduler of a node with coreCount cores. takeWriteTime returns the time that the partition's store
-// has spent on writes since the previous call.
-func New(coreCount int, takeWriteTime func(partition string) time.Duration) *Scheduler {
-	return &Scheduler{controller: controller{minLimit: minLimitPerCore * float64(coreCount)}, takeWriteTime: takeWriteTime}
+// Host is what a scheduler needs of its node.
+type Host struct {
+	CoreCount int
+	// IsOwned reports whether the node's group owns partition.
+	IsOwned func(partition string) bool
+	// TakeWriteTime returns the time that the partition's store has spent on writes since the previous call.
+	TakeWriteTime func(partition string) time.Duration
+}
+
+// New returns a scheduler without shares.
+func New(host Host) *Scheduler {
+	return &Scheduler{host: host, controller: controller{coreCount: float64(host.CoreCount)}}
 }
 
 // Ticket is an admitted call. The zero value is one that is not counted.
@@ -63,11 +71,22 @@ func (s *Scheduler) getShare(partition string) *share {
 func (s *Scheduler) Admit(now time.Time, partition string, kind Kind, requestBytes int) (_ Ticket, isAdmitted bool) {
 	found := s.getShare(partition)
 	if found == nil {
-		return Ticket{}, true
+		if !s.host.IsOwned(partition) {
+			return Ticket{}, true
+		}
+		found = s.addShare(now, partition)
 	}
+	hasNeighbor := s.hasInteractiveNeighbor(now, found)
 	found.mutex.Lock()
 	defer found.mutex.Unlock()
-	return found.admitCall(now, kind, requestBytes)
+	return found.admitCall(now, kind, requestBytes, hasNeighbor)
+}
+
+func (s *Scheduler) addShare(now time.Time, partition string) *share {
+	added := &share{name: partition, calledAt: now}
+	added.setLimit(now, 0, s.controller.computeBurstLimit(observation{}))
+	value, _ := s.shares.LoadOrStore(partition, added)
+	return value.(*share)
 }
 
 // Wait returns once the call may start, or ErrOverShare if ctx ends before that.
@@ -88,12 +107,11 @@ func (t Ticket) Finish() {
 }
 
 // RecordSuccess counts a call that has succeeded after latency, of which it used a core or the disk for workTime. A
-// write's workTime comes from takeWriteTime instead. The result reports whether the partition has a limit.
+// write's workTime comes from TakeWriteTime instead. The result reports whether the partition has a limit.
 func (s *Scheduler) RecordSuccess(now time.Time, partition string, kind Kind, latency, workTime time.Duration) (isLimited bool) {
 	found := s.getShare(partition)
 	if found == nil {
-		value, _ := s.shares.LoadOrStore(partition, &share{name: partition})
-		found = value.(*share)
+		found = s.addShare(now, partition)
 	}
 	found.mutex.Lock()
 	found.recordSuccess(now, kind, latency, workTime)
@@ -121,12 +139,17 @@ func (s *Scheduler) RecordFailure(partition string, isRefused bool) (isLimited b
 }
 
 // HasInteractiveNeighbor reports whether another partition serves reads or small writes, which a large write would delay.
-func (s *Scheduler) HasInteractiveNeighbor(partition string) bool {
+func (s *Scheduler) HasInteractiveNeighbor(now time.Time, partition string) bool {
+	return s.hasInteractiveNeighbor(now, s.getShare(partition))
+}
+
+func (s *Scheduler) hasInteractiveNeighbor(now time.Time, own *share) bool {
 	count := s.interactiveCount.Load()
-	if found := s.getShare(partition); found != nil && found.isInteractive.Load() {
+	if own != nil && own.isInteractive.Load() {
 		count--
 	}
-	return count > 0
+	// The count is out of date if the node has served no call since.
+	return count > 0 && now.Sub(*s.updatedAt.Load()) <= activeDuration
 }
 
 // Status describes one partition.
@@ -183,20 +206,20 @@ func (s *Scheduler) update(now time.Time) {
 		var writeTime time.Duration
 		if found.hasNewWrites.Swap(false) {
 			// After a long gap, the store's count can be from the time when this node was a follower.
-			if writeTime = s.takeWriteTime(found.name); now.Sub(found.writeTimeTakenAt) > maxWriteTimeAge {
+			if writeTime = s.host.TakeWriteTime(found.name); now.Sub(found.writeTimeTakenAt) > maxWriteTimeAge {
 				writeTime = 0
 			}
 			found.writeTimeTakenAt = now
 		}
 		found.mutex.Lock()
-		idleTime := now.Sub(found.servedAt)
+		idleTime := now.Sub(found.calledAt)
 		if idleTime > shareIdleTimeout {
 			s.shares.Delete(name)
 		} else if idleTime <= (periodCount+1)*periodDuration || found.limit > 0 {
 			// An idle partition is measured until its normal usage is 0.
 			shares, observations = append(shares, found), append(observations, found.endInterval(now, elapsed, writeTime))
 		}
-		isInteractive := now.Sub(found.interactiveAt) <= activeDuration
+		isInteractive := now.Sub(found.interactiveAt) <= activeDuration && now.Sub(found.servedAt) <= activeDuration
 		found.mutex.Unlock()
 		if found.isInteractive.Store(isInteractive); isInteractive {
 			interactiveCount++
@@ -206,8 +229,8 @@ func (s *Scheduler) update(now time.Time) {
 	decided := s.controller.decideLimits(observations, elapsed)
 	for index, found := range shares {
 		found.mutex.Lock()
-		found.setLimit(now, decided.limits[index])
-		found.updateBaselines(elapsed, decided.load)
+		found.setLimit(now, decided.limits[index], s.controller.computeBurstLimit(observations[index]))
+		found.updateBaselines(now, elapsed, decided.load)
 		found.mutex.Unlock()
 	}
 }

@@ -3,6 +3,7 @@ package fairshare
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -131,6 +132,10 @@ func TestLatencyWithAnotherCauseRefusesNoNormalTraffic(t *testing.T) {
 		busy.load = 0.5
 		hot := s.startSource(busy)
 		s.startNeighbor()
+		// A jump from no traffic is paced until the usage has caught up.
+		if refusalCount := hot.takeResults().refusalCount; refusalCount > 200 {
+			t.Errorf("%d calls were refused at the start; expected at most the 200 of 0.1 s", refusalCount)
+		}
 		for _, s.addedLatency = range []time.Duration{50 * time.Millisecond, 0, 20 * time.Millisecond, 0} {
 			s.runFor(2 * time.Second)
 		}
@@ -176,10 +181,10 @@ func TestLimitAndShareEndAfterTheOverload(t *testing.T) {
 func TestWaitingBytesOfAPartitionAreBounded(t *testing.T) {
 	const requestBytes = 1 << 20
 	now, limited := time.Now(), &share{}
-	limited.setLimit(now, 100)
+	limited.setLimit(now, 100, 0)
 	waitingCount := 0
 	for range 100 {
-		if ticket, isAdmitted := limited.admitCall(now, KindWrite, requestBytes); isAdmitted && ticket.Delay > 0 {
+		if ticket, isAdmitted := limited.admitCall(now, KindWrite, requestBytes, true); isAdmitted && ticket.Delay > 0 {
 			waitingCount++
 		}
 	}
@@ -203,12 +208,24 @@ func TestOnlyReadsAndSmallWritesOfAnotherPartitionAreInteractive(t *testing.T) {
 	load.load = 0.1
 	s.startSource(load)
 	neighbor, _ := s.startNeighbor()
-	if !s.scheduler.HasInteractiveNeighbor("hot") || s.scheduler.HasInteractiveNeighbor("neighbor") {
+	if !s.scheduler.HasInteractiveNeighbor(s.getTime(), "hot") || s.scheduler.HasInteractiveNeighbor(s.getTime(), "neighbor") {
 		t.Error("expected an interactive neighbor only for the partition with large writes")
 	}
 	neighbor.load = 0
 	s.runFor(2 * activeDuration)
-	if s.scheduler.HasInteractiveNeighbor("hot") {
+	if s.scheduler.HasInteractiveNeighbor(s.getTime(), "hot") {
 		t.Error("an idle partition counts as an interactive neighbor")
 	}
+}
+
+func TestOnsetOfAnOverloadDelaysTheNeighborBriefly(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, s *simulation) {
+		neighbor, _ := s.startNeighbor()
+		s.startSource(hotScans)
+		s.runFor(time.Second)
+		// Without pacing, the 256 scans of the first wave would take 128 ms.
+		if actual := slices.Max(neighbor.takeResults().latencies); actual > 60*time.Millisecond {
+			t.Errorf("a call of the neighbor took %v; expected at most 60 ms", actual)
+		}
+	})
 }

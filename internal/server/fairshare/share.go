@@ -46,6 +46,9 @@ const (
 // unitOverheads is the CPU time of a unit outside its store, which is not measured: decoding, Raft and the response.
 var unitOverheads = [kindCount]time.Duration{5 * time.Microsecond, 10 * time.Microsecond, 10 * time.Microsecond}
 
+// priorUnitCosts stands for the measured time of a unit until there is some.
+var priorUnitCosts = [kindCount]time.Duration{5 * time.Microsecond, 200 * time.Microsecond, 20 * time.Microsecond}
+
 // share is the state of one partition. A cost is in seconds of work, and a usage or a limit in such seconds per second.
 type share struct {
 	name                        string
@@ -58,19 +61,19 @@ type share struct {
 	kinds [kindCount]kindState
 	flows [flowCount]flow
 	// limit is 0 if there is none. It began at limitedAt. delayedAt is that time, or when it last delayed or refused a call.
-	limit                                         float64
-	limitedAt, delayedAt, servedAt, interactiveAt time.Time
-	waitingBytes                                  int
+	limit                                                   float64
+	limitedAt, delayedAt, servedAt, calledAt, interactiveAt time.Time
+	waitingBytes                                            int
 	// unlimitedCount is the number of calls in progress that began without a limit. It was last over 0 at undrainedAt.
 	unlimitedCount int
 	undrainedAt    time.Time
-	// backlogSum adds up the cost in progress that each of this interval's arrivalCount calls met.
+	// backlogSum adds up the cost of the started calls that each of this interval's arrivalCount calls met.
 	backlogSum   float64
 	arrivalCount int
 	// backlog is the mean of the latest interval with an arrival. It has been over minBacklog for backlogDuration.
 	backlog         float64
 	backlogDuration time.Duration
-	// Of periodElapsed, the partition had a limit or a severe backlog for periodOverload.
+	// Of periodElapsed, the partition was delayed by a limit or had a severe backlog for periodOverload.
 	periodElapsed, periodOverload time.Duration
 
 	refusalCount    uint64
@@ -99,10 +102,10 @@ type flow struct {
 
 // getUnitCost returns the mean cost of a unit of kind.
 func (s *share) getUnitCost(kind Kind) float64 {
-	return unitOverheads[kind].Seconds() + s.kinds[kind].costSeconds/max(s.kinds[kind].costUnits, 1)
+	return unitOverheads[kind].Seconds() + (s.kinds[kind].costSeconds+priorUnitCosts[kind].Seconds())/(s.kinds[kind].costUnits+1)
 }
 
-func (s *share) admitCall(now time.Time, kind Kind, requestBytes int) (_ Ticket, isAdmitted bool) {
+func (s *share) admitCall(now time.Time, kind Kind, requestBytes int, hasNeighbor bool) (_ Ticket, isAdmitted bool) {
 	ticket, selected := Ticket{share: s, kind: kind, unitCount: 1}, &s.flows[kind]
 	if kind == KindWrite {
 		ticket.unitCount += requestBytes / unitBytes
@@ -111,8 +114,11 @@ func (s *share) admitCall(now time.Time, kind Kind, requestBytes int) (_ Ticket,
 	if kind != KindWrite || requestBytes <= maxInteractiveBytes {
 		s.interactiveAt = now
 	}
-	cost := float64(ticket.unitCount) * s.getUnitCost(kind)
-	if s.limit > 0 {
+	cost, backlog := float64(ticket.unitCount)*s.getUnitCost(kind), 0.0
+	for index := range kindCount {
+		backlog += float64(s.kinds[index].pendingUnits) * s.getUnitCost(index)
+	}
+	if s.calledAt = now; s.limit > 0 || hasNeighbor && backlog > maxBurstBacklog {
 		delay := max(selected.nextStartAt.Sub(now), -burstDuration)
 		if delay > 0 {
 			s.delayedAt, ticket.Delay, ticket.waitingBytes = now, delay, requestBytes+stackBytes
@@ -125,9 +131,7 @@ func (s *share) admitCall(now time.Time, kind Kind, requestBytes int) (_ Ticket,
 		}
 		selected.nextStartAt = now.Add(delay + convertToDuration(cost/selected.rate))
 	}
-	for index := range kindCount {
-		s.backlogSum += float64(s.kinds[index].pendingUnits) * s.getUnitCost(index)
-	}
+	s.backlogSum += max(backlog-ticket.Delay.Seconds()*selected.rate, 0)
 	if ticket.isUnlimited = s.limit == 0; ticket.isUnlimited {
 		s.unlimitedCount++
 	}
@@ -153,7 +157,7 @@ func (s *share) finishCall(ticket Ticket) {
 
 func (s *share) recordSuccess(now time.Time, kind Kind, latency, workTime time.Duration) {
 	state := &s.kinds[kind]
-	s.servedAt = now
+	s.servedAt, s.calledAt = now, now
 	state.workTime += workTime
 	state.sampleCount++
 	if state.baseline.recordLatency(latency) {
@@ -209,7 +213,7 @@ func (s *share) endInterval(now time.Time, elapsed, writeTime time.Duration) obs
 		s.backlog = 0
 	}
 	// An interval is long if the process was stalled, and the burst after a stall is no overload.
-	if s.backlogDuration += min(elapsed, 2*updateInterval); s.backlog < minBacklog {
+	if s.backlogDuration += min(elapsed, 2*updateInterval); s.backlog < minBacklog && result.sinceDelay > elapsed {
 		s.backlogDuration = 0
 	}
 	s.backlogSum, s.arrivalCount = 0, 0
@@ -217,13 +221,14 @@ func (s *share) endInterval(now time.Time, elapsed, writeTime time.Duration) obs
 	return result
 }
 
-// setLimit gives each flow what the others leave of limit, and at least an equal part.
-func (s *share) setLimit(now time.Time, limit float64) {
-	if s.limit == 0 {
+// setLimit gives each flow what the others leave of limit, and at least an equal part. If limit is 0, it divides
+// burstLimit, which applies only to the calls over maxBurstBacklog.
+func (s *share) setLimit(now time.Time, limit, burstLimit float64) {
+	if s.limit == 0 && limit > 0 {
 		s.limitedAt, s.delayedAt = now, now
 	}
 	if s.limit = limit; limit == 0 {
-		return
+		limit = burstLimit
 	}
 	totalUsage, usedCount := 0.0, 0
 	isUsed := func(candidate *flow) bool { return candidate.usage > limit/100 }

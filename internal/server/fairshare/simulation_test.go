@@ -45,9 +45,13 @@ func (h *eventHeap) Pop() any {
 
 func newSimulation(seed uint64) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), writeTimes: map[string]time.Duration{}}
-	s.scheduler = New(simulatedCoreCount, func(partition string) time.Duration {
-		defer delete(s.writeTimes, partition)
-		return s.writeTimes[partition]
+	s.scheduler = New(Host{
+		CoreCount: simulatedCoreCount,
+		IsOwned:   func(partition string) bool { return partition != "unknown" },
+		TakeWriteTime: func(partition string) time.Duration {
+			defer delete(s.writeTimes, partition)
+			return s.writeTimes[partition]
+		},
 	})
 	return s
 }

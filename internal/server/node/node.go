@@ -145,7 +145,7 @@ func runOnce(
 		connections: transport.NewConnectionLimiter(resourceBudget, config.Logger),
 	}
 	n.warming = newCacheWarming(resourceBudget, n.pool)
-	n.shares = fairshare.New(n.load.coreCount, n.takeWriteTime)
+	n.shares = n.newShareScheduler()
 	n.multiplexer = kvServer{node: n}.newMultiplexer()
 	defer n.multiplexer.Close()
 	defer n.pool.Close()

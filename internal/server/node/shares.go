@@ -57,24 +57,34 @@ func (n *node) admitUnaryCall(
 
 // suggestBatchBytes returns the suggested_batch_bytes of a response to a Batch for partition name.
 func (n *node) suggestBatchBytes(name string) uint32 {
-	if n.shares.HasInteractiveNeighbor(name) {
+	if n.shares.HasInteractiveNeighbor(time.Now(), name) {
 		return sharedBatchBytes
 	}
 	return 0
 }
 
-// takeWriteTime returns the time that the store of partition name has spent on writes since the previous call.
-func (n *node) takeWriteTime(name string) time.Duration {
+func (n *node) newShareScheduler() *fairshare.Scheduler {
+	return fairshare.New(fairshare.Host{
+		CoreCount: n.load.coreCount,
+		IsOwned:   func(name string) bool { return n.findOwnedStore(name) != nil },
+		TakeWriteTime: func(name string) time.Duration {
+			if store := n.findOwnedStore(name); store != nil {
+				return store.TakeWriteTime()
+			}
+			return 0
+		},
+	})
+}
+
+// findOwnedStore returns nil unless the group owns partition name and this node's copy is usable.
+func (n *node) findOwnedStore(name string) *partition.Store {
 	var local *move.StoreReplica
 	n.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 		if owned, err := current.ResolveRead(name); err == nil {
 			local = n.replica.GetMoves().GetCopy(owned.StoreID)
 		}
 	})
-	if store := partition.GetUsable(local); store != nil {
-		return store.TakeWriteTime()
-	}
-	return 0
+	return partition.GetUsable(local)
 }
 
 // collectShares names the partitions with a limit first, and then those with the most refusals.
