@@ -23,8 +23,8 @@ const (
 	// In a second, the logarithm of a limit rises by at most increaseRate, and falls by at most decreaseRate.
 	increaseRate, decreaseRate = 0.15, 5.0
 	maxHoldSeconds             = 6
-	// A limit starts at initialLimitFraction of what the partition used in its overload.
-	initialLimitFraction = 0.4
+	// A limit starts at initialLimitFraction of what the partition used in its overload, or initialLimitPerCore of each core.
+	initialLimitFraction, initialLimitPerCore = 0.4, 1.0 / 16
 	// releaseTimeout ends a limit that has delayed no call.
 	releaseTimeout = 5 * time.Second
 )
@@ -49,7 +49,7 @@ func (o *observation) isLimitInUse() bool { return o.limit > 0 && o.sinceDelay <
 type nodeLoad int
 
 const (
-	// loadNormal includes partitions at their lowest limit: the latency that remains has another cause.
+	// loadNormal includes neighbors that are slow although every limit is at its lowest: that has another cause.
 	loadNormal nodeLoad = iota
 	loadLimited
 	// loadSaturated is a severe backlog that no limit has ended yet.
@@ -158,7 +158,7 @@ func (c *controller) decideLimits(observations []observation, elapsed time.Durat
 		case o.limit == 0 && (neighbors.count == 0 || !o.isHeavy(maxUsage)):
 		case o.limit > 0 && (!hasUnlimited || o.sinceDelay > releaseTimeout):
 		case o.isDraining || o.limit == 0 && (isHarmed || o.backlog >= severeBacklog && !neighbors.hasBaseline):
-			limit = max(o.limit, initialLimitFraction*o.usage)
+			limit = max(o.limit, initialLimitFraction*o.usage, initialLimitPerCore*c.coreCount)
 		case o.isLimitInUse():
 			// The limits that are in use converge to their mean within about a second.
 			limit = factor * (o.limit + seconds*(limitSum/limitCount-o.limit))
@@ -171,7 +171,7 @@ func (c *controller) decideLimits(observations []observation, elapsed time.Durat
 		}
 		if o.isDraining || o.limit == 0 && o.backlog >= severeBacklog {
 			result.load = loadSaturated
-		} else if limit > normalHeadroom*lowestLimit {
+		} else if limit > normalHeadroom*lowestLimit || limit > 0 && neighbors.slowFraction <= targetSlowFraction {
 			result.load = max(result.load, loadLimited)
 		}
 	}
