@@ -54,6 +54,19 @@ Eight uncommitted chunks were enough for `fast`, with exports of 300 MB/s each. 
 
 The last column's partition lasts 90 s instead of 36, because its rule applies only to a long copy.
 
+The same faults on either leader left at least 0.8 too, in one run.
+
+## On real processes
+
+Every process shared four cores of a busy machine, so only bytes, CPU time and memory count. Files were in memory, traffic was light or absent, the rate was fixed, and each row is one run of `blobs` in plaintext.
+
+| Run | Sent | Added CPU s/GB | Most added RSS, MiB |
+| --- | --- | --- | --- |
+| `fast`, 1.5 GB | The source 1.00 copies | Exporters 1.4 and 1.7, forwarders 1.7 and 1.8, the receiving leader 1.2 | 150 |
+| `reference`, 1.2 GB | The source 1.11 copies | 2.1, 2.7 and 2.0 | 181 |
+| Four shared moves of 450 MB | Each leader 24% of its group's bytes; the model has 22% | Followers 1.9 to 2.0, leaders 1.3 | 368 |
+| Four of 300 MB, overloaded by the full traffic | | | 483 |
+
 ## A receiver that sets the rate
 
 The old rule needed a lateness of 2 s. On `fast` a whole window lasts less, so it never applied to a disk that was three times as slow.

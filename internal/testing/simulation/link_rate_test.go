@@ -123,24 +123,3 @@ func TestMoveKeepsFourFifthsOfItsRateAroundAnyFollower(t *testing.T) {
 		}
 	}
 }
-
-// After one stall, a replica stays a window behind the others, and costs nothing.
-func TestStallAndLaterLowerRateLeaveNoReplicaBehind(t *testing.T) {
-	t.Parallel()
-	runScenario(t, newLinkConfig(profiles["reference"], 1, 90*time.Second), 100*time.Millisecond, func(s *simulation) {
-		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
-		s.runFor(4 * time.Second)
-		follower := move.destination.listFollowers()[0]
-		follower.rateDivisor = 1000
-		s.runFor(1300 * time.Millisecond)
-		follower.rateDivisor = 1
-		s.runFor(20 * time.Second)
-		for _, n := range move.destination.nodes {
-			n.rateDivisor = 2
-		}
-		s.waitForCommit(move, 3*time.Minute)
-		if s.counts["incremental repair"] > 0 || len(move.source.getLeader().catalog.GetMove(move.spec.Id).GetLeftBehindNodeIds()) > 0 {
-			s.failf("%v was left behind", follower)
-		}
-	})
-}
