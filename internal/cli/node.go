@@ -108,9 +108,7 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.Var(newSizeValue(&config.MaxChunkBytes), "chunk-size",
 		"for tests: a lower limit on the size of a transfer's files")
 	flags.Var(newSizeValue(&config.FixedBulkRate), "fixed-bulk-rate",
-		"for benchmarks: a constant rate in place of the pacing controller")
-	flags.StringVar(&config.PacingMode, "pace-only-by", "",
-		"for benchmarks: use one half of the pacing controller, capacity or pauses")
+		"for benchmarks: a constant rate in place of pacing")
 	flags.BoolVar(&config.IsDirect, "direct-moves", false,
 		"for benchmarks: every source replica exports, and no destination replica forwards")
 	flags.IntVar(&config.LogChunkCount, "log-chunks", 0,

@@ -73,6 +73,11 @@ func (s baselineSummary) estimateHeadroom(requests *histogram.Histogram) float64
 	return (slowRatio - 1) / max(getSuccessQuantile(requests, 0.9)/s.p90-1, 0)
 }
 
+// estimateTailHeadroom is estimateHeadroom from the p99 of requests instead of their p90.
+func (s baselineSummary) estimateTailHeadroom(requests *histogram.Histogram) float64 {
+	return (slowRatio - 1) / max(getSuccessQuantile(requests, 0.99)/s.p99-1, 0)
+}
+
 // getSuccessQuantile returns milliseconds, with clientDelayMs added. It ignores failed requests.
 func getSuccessQuantile(requests *histogram.Histogram, quantile float64) float64 {
 	successes := histogram.Histogram{Counts: requests.Counts}

@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// A block or a write occupies its device for blockDuration, because a request can wait behind all of it.
-	blockDuration = 500 * time.Microsecond
 	// While the guard holds the rate far below the device's, a block holds at most guardedBlockDuration of that rate.
 	guardedBlockDuration = 2500 * time.Microsecond
 	// A disk with a high latency for each write needs larger ones to reach its capacity with diskSlotCount. A write

@@ -13,10 +13,7 @@ import (
 )
 
 const (
-	// burstDuration is the credit that a device's idle bucket keeps. It covers the resolution of Go's timers, and is also the
-	// longest queue that a burst builds at the device.
-	burstDuration = 1500 * time.Microsecond
-	// lateTimerBurstDuration is the same for a rate that is no device's limit, and must hold on a busy machine too.
+	// lateTimerBurstDuration is the credit of a rate that is no device's limit. It covers a late timer on a busy machine.
 	lateTimerBurstDuration = 10 * time.Millisecond
 	// A waiter this old goes first, so that no stream is silent long enough to time out.
 	starvationTimeout = time.Second
@@ -177,6 +174,15 @@ func addTransferTime(endsAt, earliest time.Time, byteCount int, bytesPerSecond f
 		endsAt = earliest
 	}
 	return endsAt.Add(time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second)))
+}
+
+// addDebt delays the waiters for bytes that have used the device without the bucket, by at most maxSurplusDuration.
+func (b *bucket) addDebt(byteCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if now := time.Now(); len(b.waiters) > 0 && b.nextAt.Sub(now) < maxSurplusDuration {
+		b.nextAt = addTransferTime(b.nextAt, now.Add(-b.burst), byteCount, b.bytesPerSecond)
+	}
 }
 
 func (b *bucket) pauseUntil(resumeAt time.Time) {

@@ -102,10 +102,10 @@ func NewBudget(config Config) *Budget {
 		clock: newGroupClock(now), guard: newGuard(0), report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{},
 		tick: math.MinInt32, tickStartedAt: now, sampleStartedAt: now,
 	}
-	b.writes = newDevice("disk", b.disk, diskShare, maxDiskHoldTime)
-	b.reads = newDevice("disk reads", &b.readStalls, diskShare, maxDiskHoldTime)
-	b.sends = newDevice("outgoing link", &b.sendDelays, linkShare, maxLinkHoldTime)
-	b.receives = newDevice("incoming link", &b.receiveDelays, linkShare, maxLinkHoldTime)
+	b.writes = newDevice("disk", b.disk, diskClass)
+	b.reads = newDevice("disk reads", &b.readStalls, diskClass)
+	b.sends = newDevice("outgoing link", &b.sendDelays, linkClass)
+	b.receives = newDevice("incoming link", &b.receiveDelays, linkClass)
 	for _, d := range b.listDevices() {
 		if limit, isValid := config.Hints.getRate(d.name); isValid {
 			d.capacity.restoreLimit(limit)
@@ -118,7 +118,7 @@ func NewBudget(config Config) *Budget {
 	if config.FixedBytesPerSecond > 0 {
 		for _, d := range b.listDevices() {
 			d.bucket = newBucket(float64(config.FixedBytesPerSecond))
-			d.bucket.blockBytes.Store(int64(selectBlockBytes(d.bucket.getRate(), math.Inf(1), blockDuration)))
+			d.bucket.blockBytes.Store(int64(selectBlockBytes(d.bucket.getRate(), math.Inf(1), diskClass.blockDuration)))
 		}
 	}
 	return b
@@ -251,7 +251,7 @@ func getGroupLimit(report *clusterpb.PacingReport) float64 {
 func (b *Budget) applyLimits() {
 	groupLimit := getGroupLimit(b.report)
 	for _, d := range b.listDevices() {
-		limit, duration := d.capacity.limit, blockDuration
+		limit, duration := d.capacity.limit, d.capacity.blockDuration
 		switch d {
 		case b.writes:
 			duration = max(duration, time.Duration(soleWriteShare*float64(b.disk.getSoleWriteTime())))

@@ -45,9 +45,7 @@ type deviceSample struct {
 // capacity keeps the rate of one device just below what it can deliver, so that its queue stays short. A saturated
 // device delivers exactly its capacity. It reads no clock.
 type capacity struct {
-	// usedShare is the part of a measured capacity that bulk work gets. maxHoldTime bounds holdTime.
-	usedShare   float64
-	maxHoldTime time.Duration
+	deviceClass
 
 	// limit is in bytes per second.
 	limit float64

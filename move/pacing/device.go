@@ -8,14 +8,28 @@ import (
 
 const (
 	minBytesPerSecond = 2 << 20
-	// Bulk work gets these shares of a measured capacity. Slots also bound a disk's queue, and nothing else a link's.
-	diskShare, linkShare = 0.975, 0.95
-	// Exceeding a disk's token bucket stalls it, so its capacity is tested less often than a link's.
-	maxDiskHoldTime, maxLinkHoldTime = 32 * time.Second, 8 * time.Second
 	// A link has a backlog while three quarters of its blocks wait for minLinkBacklog.
 	minLinkBacklog = 1500 * time.Microsecond
 	// maxDelayCount bounds the delays that a link keeps for one sample.
 	maxDelayCount = 1024
+)
+
+// deviceClass holds what differs between a disk and a link.
+type deviceClass struct {
+	// usedShare is the part of a measured capacity that bulk work gets.
+	usedShare float64
+	// maxHoldTime is the longest time between two tests of that capacity.
+	maxHoldTime time.Duration
+	// A block occupies the device for blockDuration, because a request can wait behind all of it. burst is the credit
+	// of its idle bucket, which covers late timers, and is also the longest queue that a burst builds.
+	blockDuration, burst time.Duration
+}
+
+// Slots also bound a disk's queue, and nothing else bounds a link's, which a request crosses three times. Exceeding a
+// disk's token bucket stalls it, so its capacity is tested less often.
+var (
+	diskClass = deviceClass{0.975, 32 * time.Second, 500 * time.Microsecond, 1500 * time.Microsecond}
+	linkClass = deviceClass{0.95, 8 * time.Second, 250 * time.Microsecond, 800 * time.Microsecond}
 )
 
 // queueMeter observes the queue in front of a device. It is safe for concurrent use.
@@ -36,12 +50,12 @@ type device struct {
 	tickBytes float64
 }
 
-func newDevice(name string, meter queueMeter, usedShare float64, maxHoldTime time.Duration) *device {
+func newDevice(name string, meter queueMeter, class deviceClass) *device {
 	limited := newBucket(initialBytesPerSecond)
-	limited.burst = burstDuration
+	limited.burst = class.burst
 	return &device{
 		name: name, bucket: limited, meter: meter,
-		capacity: capacity{usedShare: usedShare, maxHoldTime: maxHoldTime, limit: initialBytesPerSecond},
+		capacity: capacity{deviceClass: class, limit: initialBytesPerSecond},
 	}
 }
 

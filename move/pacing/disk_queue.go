@@ -122,5 +122,5 @@ func (b *Budget) RunWrite(ctx context.Context, write func() error) error {
 // bulk writes exceed the disk's capacity.
 func (b *Budget) RecordLogSync(duration time.Duration) { b.disk.syncs.recordOperation(duration) }
 
-// RecordDiskRead is RecordLogSync for any read of the node's files.
+// RecordDiskRead is RecordLogSync for a read that has reached the disk.
 func (b *Budget) RecordDiskRead(duration time.Duration) { b.readStalls.recordOperation(duration) }

@@ -24,14 +24,14 @@ const (
 	minStallBytesPerSecond = 16 << 20
 	// A first move starts at startBytesPerSecond. A search takes searchShare of the estimated headroom, and raises
 	// the limit to at most maxSearchGrowth times the usage. It needs searchRequestCount requests for each step.
-	startBytesPerSecond, searchShare, maxSearchGrowth, searchRequestCount = 32 << 20, 0.85, 4, 20
+	startBytesPerSecond, searchShare, maxSearchGrowth, searchRequestCount = 32 << 20, 0.4, 4, 20
+	// A p99 is usable from tailRequestCount requests.
+	tailRequestCount = 200
 	// Otherwise the limit rises slowly at first, and has doubled after a recovery time without a slow window. That
 	// time doubles with each reduction.
 	minRecoveryTime, stallRecoveryTime, maxRecoveryTime = 3 * time.Second, 12 * time.Second, 24 * time.Second
 	// With less headroom than minHeadroom, the delay of typical requests explains the slow ones.
 	minHeadroom = 1.15
-	// A rise of the baseline's p99 by baselineShiftFactor voids the evidence.
-	baselineShiftFactor = 1.15
 )
 
 // evidence sums the windows with bulk work since the latest reduction.
@@ -130,7 +130,11 @@ func (g *signalGuard) raiseLimit(duration time.Duration, requests *histogram.His
 	if g.searchRequests.Merge(requests); g.searchRequests.GetCount() >= searchRequestCount {
 		if g.isSearching {
 			headroom := g.baseline.getSummary().estimateHeadroom(&g.searchRequests)
-			g.limit = max(g.limit, min(usage, g.limit)*min(searchShare*headroom, maxSearchGrowth))
+			if g.searchRequests.GetCount() >= tailRequestCount {
+				// Near a device's capacity, the tail grows faster than the rate.
+				headroom = min(headroom, g.baseline.getSummary().estimateTailHeadroom(&g.searchRequests))
+			}
+			g.limit = max(g.limit, min(usage, g.limit)*min(1+searchShare*(headroom-1), maxSearchGrowth))
 		}
 		g.searchRequests, g.recentRequests = histogram.Histogram{}, g.searchRequests
 	}
@@ -168,8 +172,7 @@ func (g *signalGuard) judgeStalls(tick int64) {
 	} else if usageRatio := observed.getMeanUsage() / g.trialEvidence.getMeanUsage(); usageRatio < (1+minReduction)/2 &&
 		observed.getSlowShare() > math.Sqrt(usageRatio)*g.trialEvidence.getSlowShare() {
 		// The share is nearer to its old value than to one that is proportional to the rate.
-		g.baseline.addWindow(tick, g.evidence.slowestWindow)
-		g.revertTrial()
+		g.acceptOtherCause(tick, g.evidence.slowestWindow)
 		return
 	}
 	lowestLimit := min(g.limit, minStallBytesPerSecond)
@@ -177,7 +180,11 @@ func (g *signalGuard) judgeStalls(tick int64) {
 	g.limit, g.recoveryTime = max(g.limit, lowestLimit), max(g.recoveryTime, stallRecoveryTime)
 }
 
-func (g *signalGuard) revertTrial() {
+// acceptOtherCause takes slow requests that bulk work has not caused. They outdate most of the baseline, and the
+// reductions that were judged by it.
+func (g *signalGuard) acceptOtherCause(tick int64, requests histogram.Histogram) {
+	g.baseline.windows = g.baseline.windows[max(len(g.baseline.windows)-minBaselineWindows, 0):]
+	g.baseline.addWindow(tick, requests)
 	g.limit, g.trialLimit, g.evidence = max(g.limit, g.trialLimit), 0, evidence{}
 	g.isSearching, g.recoveryTime = true, minRecoveryTime
 }
@@ -195,13 +202,12 @@ func (g *signalGuard) addPause(tick int64, requests histogram.Histogram, usage f
 		return
 	}
 	previous := g.baseline.getSummary()
-	g.baseline.addWindow(tick, requests)
-	summary := g.baseline.getSummary()
-	if summary.p99 > baselineShiftFactor*previous.p99 && g.trialLimit > 0 && previous.countSlow(&requests) > 0 {
-		g.revertTrial()
-	} else if summary.p99 > baselineShiftFactor*previous.p99 {
-		g.evidence = evidence{windowCount: g.evidence.windowCount, usageSum: g.evidence.usageSum}
+	if previous.countSlow(&requests) > slowWindowShare*float64(requests.GetCount()) {
+		g.acceptOtherCause(tick, requests)
+	} else {
+		g.baseline.addWindow(tick, requests)
 	}
+	summary := g.baseline.getSummary()
 	var slowRequests histogram.Histogram
 	isHarmful := g.isHarmContinuous()
 	for index := range g.slowRun {

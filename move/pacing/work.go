@@ -1,6 +1,10 @@
 package pacing
 
-import "github.com/porchester-graph/bulkmover/api/clusterpb"
+import (
+	"context"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
 
 const (
 	// maxCatchUpBytesPerSecond bounds the minimum rate of one job.
@@ -60,9 +64,19 @@ func (b *Budget) NewReadPacer(work Work) Pacer {
 }
 
 // NewCompactionPacer returns the pacer for compactions. They are no bulk work: the foreground causes
-// them with or without a move, and its reads slow down if they are held back.
+// them with or without a move, and its reads slow down if they are held back. Bulk writes therefore yield their bytes to them.
 func (b *Budget) NewCompactionPacer() Pacer {
-	return b.compaction.newStream(0, clusterpb.Priority_PRIORITY_MOVE)
+	return compactionPacer{b.compaction.newStream(0, clusterpb.Priority_PRIORITY_MOVE), b.writes.bucket}
+}
+
+type compactionPacer struct {
+	*stream
+	bulkWrites *bucket
+}
+
+func (p compactionPacer) Wait(ctx context.Context, byteCount int) error {
+	defer p.bulkWrites.addDebt(byteCount)
+	return p.stream.Wait(ctx, byteCount)
 }
 
 // NewDeletionPacer returns the pacer for the removal of files.

@@ -29,6 +29,9 @@ const (
 
 // DiskProbe measures how long the process waits for the reads of its tables. The zero value is ready to use.
 type DiskProbe struct {
+	// OnDiskRead, unless it is nil, gets the duration of each read that the page cache did not serve.
+	OnDiskRead func(time.Duration)
+
 	stopwatch Stopwatch
 	// busyTime is how long the disk reads since sampledAt would take at the rates of a busy disk.
 	busyTime atomic.Int64
@@ -58,6 +61,9 @@ func (p *DiskProbe) TakeDelays(sample *Sample) {
 func (p *DiskProbe) recordRead(byteCount int, duration time.Duration) {
 	if duration > maxCachedReadDuration+computeTransferTime(byteCount, minCachedBytesPerSecond) {
 		p.busyTime.Add(int64(max(time.Second/busyReadsPerSecond, computeTransferTime(byteCount, busyBytesPerSecond))))
+		if p.OnDiskRead != nil {
+			p.OnDiskRead(duration)
+		}
 	}
 }
 

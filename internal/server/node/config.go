@@ -66,8 +66,6 @@ type Config struct {
 	LogChunkCount int
 	// FixedBulkRate is pacing.Config.FixedBytesPerSecond.
 	FixedBulkRate uint64
-	// PacingMode is ignored.
-	PacingMode string
 	// IsDirect is mover.Config.IsDirect.
 	IsDirect bool
 	// MaxMovesPerGroup and MaxMoves apply on the control group's leader; 0 selects the default.

@@ -164,7 +164,7 @@ func runOnce(
 		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors, ActiveVersion: activeVersion,
 	})
 	defer n.bulk.Close()
-	diskProbe := &leadership.DiskProbe{}
+	diskProbe := &leadership.DiskProbe{OnDiskRead: n.budget.RecordDiskRead}
 	n.engine = partition.NewEngine(partition.EngineConfig{
 		RetainedChangeIndexBytes: config.ChangeIndexBytes,
 		FS:                       leadership.TimeReads(fs, diskProbe),
