@@ -12,9 +12,11 @@ import (
 
 const (
 	// A throttle sends sentFactor times as many attempts as the node accepts, and freeAttemptCount more, in
-	// throttleTimeConstant. It ends once the node has refused nothing for that long.
+	// throttleTimeConstant. That number grows with the time since the node's latest refusal.
 	sentFactor, freeAttemptCount = 1.5, 32
 	throttleTimeConstant         = 250 * time.Millisecond
+	// throttleTimeout outlasts the backoff, after which the refused calls would otherwise all be sent at once.
+	throttleTimeout = 2 * maxOverloadWriteBackoff
 )
 
 // throttle refuses in the client most of the attempts that an overloaded node would refuse, because that costs the node
@@ -35,7 +37,7 @@ type throttleKey struct {
 	sizeClass int
 }
 
-// attemptCounts decays with throttleTimeConstant. It is the value at decayedAt, and counts an attempt when that ends.
+// attemptCounts decays with throttleTimeConstant. It is the value at decayedAt. total counts an attempt at its start.
 type attemptCounts struct {
 	total, accepted float64
 	decayedAt       time.Time
@@ -70,16 +72,14 @@ func (c *call) checkThrottle(target *node) (_ outcome, isThrottled bool) {
 	now := time.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now.Sub(t.refusedAt) > throttleTimeConstant {
+	if now.Sub(t.refusedAt) > throttleTimeout {
 		c.entry.throttle.CompareAndSwap(t, nil)
 		return outcome{}, false
 	}
 	counts := t.getCountsLocked(c.getThrottleKey(), now)
-	if rand.Float64()*counts.total <= sentFactor*counts.accepted+freeAttemptCount {
-		return outcome{}, false
-	}
 	counts.total++
-	return t.refusal, true
+	growth := math.Exp(float64(now.Sub(t.refusedAt)) / float64(throttleTimeConstant))
+	return t.refusal, rand.Float64()*counts.total > growth*(sentFactor*counts.accepted+freeAttemptCount)
 }
 
 // updateThrottle counts an attempt that was sent to target.
@@ -96,10 +96,9 @@ func (c *call) updateThrottle(target *node, result outcome) {
 	now := time.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	counts := t.getCountsLocked(c.getThrottleKey(), now)
-	if counts.total++; isOverloaded {
+	if isOverloaded {
 		t.refusal, t.refusedAt = outcome{err: result.err, refusal: result.refusal}, now
 	} else {
-		counts.accepted++
+		t.getCountsLocked(c.getThrottleKey(), now).accepted++
 	}
 }

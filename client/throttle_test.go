@@ -45,7 +45,7 @@ func TestClientRefusesMostOfAnOverloadItself(t *testing.T) {
 		}
 
 		cluster.source.setLeader(0, respondWith(nil))
-		time.Sleep(2 * throttleTimeConstant)
+		time.Sleep(throttleTimeout + time.Millisecond)
 		for range 1000 {
 			_, _, err := c.Get(ctx, testPartition, testKey)
 			requireSuccess(t, err)

@@ -23,6 +23,9 @@ import (
 const (
 	// reopenInterval spaces the attempts to open a stream at a node that rejects it.
 	reopenInterval = time.Second
+	// While a stream opens, maxEarlyUnaryCalls are made as unary calls, which cost the node many times as much.
+	// Further calls first wait for the stream, for at most openTimeout.
+	maxEarlyUnaryCalls, openTimeout = 8, 100 * time.Millisecond
 	// MaxSentCalls unanswered calls stop further messages. It is below the limit of the smallest node, so that
 	// a burst waits in the client, where it costs nothing, instead of being refused and repeated.
 	MaxSentCalls = 4096
@@ -49,10 +52,16 @@ var ErrQueueFull = errors.New("the queue of unsent calls is full")
 type Client struct {
 	ctx        context.Context
 	connection grpc.ClientConnInterface
-	// isRunning is true while a goroutine opens or receives from a stream.
-	isRunning atomic.Bool
+	// opening is set while a goroutine opens or receives from a stream.
+	opening atomic.Pointer[openAttempt]
 	// stream is nil unless the node has accepted it.
 	stream atomic.Pointer[clientStream]
+}
+
+type openAttempt struct {
+	// done is closed once the stream is open or has failed to open.
+	done      chan struct{}
+	callCount atomic.Int64
 }
 
 // NewClient returns a client whose streams end with ctx. It opens one on first use.
@@ -66,12 +75,12 @@ func (c *Client) IsOpen() bool { return c.stream.Load() != nil }
 // Start queues one call, and does not retain request. The caller must then call Wait. The errors are
 // ErrRequiresUnary and ErrQueueFull.
 //
-// Start does not wait for a stream to open. So the unary call reports every failure to connect or
+// The first calls do not wait for a stream to open. So the unary call reports every failure to connect or
 // to authorize, and serves a node without KV.Multiplex.
 func (c *Client) Start(ctx context.Context, method Method, request proto.Message) (*Call, error) {
 	stream := c.stream.Load()
-	if stream == nil && c.isRunning.CompareAndSwap(false, true) {
-		go c.runStream()
+	if stream == nil {
+		stream = c.openStream(ctx)
 	}
 	size := proto.Size(request)
 	if stream == nil || size > MaxPayloadBytes || ctx.Err() != nil {
@@ -94,8 +103,26 @@ func (c *Client) Start(ctx context.Context, method Method, request proto.Message
 	return call, nil
 }
 
-func (c *Client) runStream() {
-	defer c.isRunning.Store(false)
+// openStream starts opening a stream, unless that is in progress. It returns nil if the call must be unary.
+func (c *Client) openStream(ctx context.Context) *clientStream {
+	attempt := c.opening.Load()
+	if attempt == nil {
+		if attempt = (&openAttempt{done: make(chan struct{})}); c.opening.CompareAndSwap(nil, attempt) {
+			go c.runStream(attempt)
+		}
+		return nil
+	}
+	if attempt.callCount.Add(1) < maxEarlyUnaryCalls {
+		return nil
+	}
+	_ = notify.WaitForWakeup(ctx, attempt.done, openTimeout)
+	return c.stream.Load()
+}
+
+func (c *Client) runStream(attempt *openAttempt) {
+	defer c.opening.Store(nil)
+	endAttempt := sync.OnceFunc(func() { close(attempt.done) })
+	defer endAttempt()
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	opened, err := bulkmoverpb.NewKVClient(c.connection).Multiplex(ctx)
@@ -104,12 +131,14 @@ func (c *Client) runStream() {
 	}
 	// A stream that ends without headers gives nil and no error.
 	if header, _ := opened.Header(); header == nil {
+		endAttempt()
 		_ = notify.Sleep(ctx, reopenInterval)
 		return
 	}
 	stream := &clientStream{stream: opened, wake: make(chan struct{}, 1), pending: map[uint64]*Call{}}
 	go stream.sendCalls(ctx)
 	c.stream.Store(stream)
+	endAttempt()
 	err = stream.receiveResults()
 	c.stream.Store(nil)
 	stream.close(status.Errorf(codes.Unavailable, "the stream ended before the call was answered: %s",
