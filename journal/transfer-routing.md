@@ -103,3 +103,8 @@ in three alternating rounds on a shared machine: 223, 223 and 229 ms before, and
 
 Tried and removed: change batches every 200 ms in the last 2 s of a copy. A batch cannot pass the snapshot of a chunk in flight, so at most about half of the backlog could go early. No gain was measured.
 Not built: small first chunks, which would start the links about 0.1 s sooner (calculated).
+
+## Not measured
+
+No change was timed by itself on a quiet machine, and the change workers were not timed at all. Together with the new [pacing](pacing.md), such a machine gave 216 MB/s for 3 GB on `reference`, 91 to 95 for each
+shared move, and a staging rate of 960 on `fast`. There, 0.5 to 0.8 s still passed before the first byte was reported. That time was not traced.
