@@ -263,3 +263,8 @@ The reviewer changed these, after a poll stopped [accepting an unknown incarnati
 | The tests that expected an outrun move to abort | They require the report, 3 minutes without an end or a freeze, and a commit without a restart. The oracle no longer accepts that abort. Five unit tests of the abort became one of the report. |
 | `TestQueueProperties` | Its model includes the reserved slots. |
 | Two expected failures, on a low disk and on a narrowly outrun move | They are regression tests. |
+
+## The example's dependency on the library
+
+`TestMovesAreASeparateAddition` refused every package of the library in the plain store. The check for copied files is now written once, in `move/origin`, so the test
+permits exactly that package. It still fails for any other, also one that `move/origin` would import.
