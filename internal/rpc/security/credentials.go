@@ -168,7 +168,7 @@ func (b *bundle) verifyChain(
 	if err != nil {
 		return Identity{}, time.Time{}, fmt.Errorf("certificate %q: %w", identity.Name, err)
 	}
-	earliest := slices.MinFunc(verified[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	earliest := slices.MinFunc(verified[0], compareExpiry)
 	return identity, earliest.NotAfter, nil
 }
 

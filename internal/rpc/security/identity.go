@@ -12,10 +12,8 @@ package security
 
 import (
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"slices"
-	"time"
 )
 
 const (
@@ -70,35 +68,6 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate %q: %w", subject.CommonName, err)
 	}
 	return Identity{ClusterID: subject.Organization[0], Role: role, Name: subject.CommonName}, nil
-}
-
-// Description is the content of a certificate.
-type Description struct {
-	Identity
-	Hosts  []string  `json:"hosts,omitempty"`
-	Expiry time.Time `json:"expiry"`
-}
-
-// Inspect describes the certificate in directory, valid or not.
-func Inspect(directory string) (Description, error) {
-	contents, err := readFiles(directory, certificateFile)
-	if err != nil {
-		return Description{}, err
-	}
-	block, _ := pem.Decode(contents[0])
-	if block == nil {
-		return Description{}, fmt.Errorf("%s in %s has no PEM certificate", certificateFile, directory)
-	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return Description{}, fmt.Errorf("%s in %s: %w", certificateFile, directory, err)
-	}
-	description := Description{Hosts: certificate.DNSNames, Expiry: certificate.NotAfter}
-	for _, address := range certificate.IPAddresses {
-		description.Hosts = append(description.Hosts, address.String())
-	}
-	description.Identity, err = parseIdentity(certificate)
-	return description, err
 }
 
 // CheckRole returns an error unless the identity has the permissions of required.
