@@ -69,6 +69,7 @@ func (s *Scheduler) getShare(partition string) *share {
 
 // Admit decides on a call whose encoded request has requestBytes. Unless it is refused, the caller must Finish the ticket.
 func (s *Scheduler) Admit(now time.Time, partition string, kind Kind, requestBytes int) (_ Ticket, isAdmitted bool) {
+	s.updateIfOlder(now, maxUpdateAge)
 	found := s.getShare(partition)
 	if found == nil {
 		if !s.host.IsOwned(partition) {
@@ -76,7 +77,7 @@ func (s *Scheduler) Admit(now time.Time, partition string, kind Kind, requestByt
 		}
 		found = s.addShare(now, partition)
 	}
-	hasNeighbor := s.hasInteractiveNeighbor(now, found)
+	hasNeighbor := s.hasInteractiveNeighbor(found)
 	found.mutex.Lock()
 	defer found.mutex.Unlock()
 	return found.admitCall(now, kind, requestBytes, hasNeighbor)
@@ -117,9 +118,7 @@ func (s *Scheduler) RecordSuccess(now time.Time, partition string, kind Kind, la
 	found.recordSuccess(now, kind, latency, workTime)
 	isLimited = found.limit > 0
 	found.mutex.Unlock()
-	if updatedAt := s.updatedAt.Load(); updatedAt == nil || now.Sub(*updatedAt) >= updateInterval {
-		s.update(now)
-	}
+	s.updateIfOlder(now, updateInterval)
 	return isLimited
 }
 
@@ -139,17 +138,16 @@ func (s *Scheduler) RecordFailure(partition string, isRefused bool) (isLimited b
 }
 
 // HasInteractiveNeighbor reports whether another partition serves reads or small writes, which a large write would delay.
-func (s *Scheduler) HasInteractiveNeighbor(now time.Time, partition string) bool {
-	return s.hasInteractiveNeighbor(now, s.getShare(partition))
+func (s *Scheduler) HasInteractiveNeighbor(partition string) bool {
+	return s.hasInteractiveNeighbor(s.getShare(partition))
 }
 
-func (s *Scheduler) hasInteractiveNeighbor(now time.Time, own *share) bool {
+func (s *Scheduler) hasInteractiveNeighbor(own *share) bool {
 	count := s.interactiveCount.Load()
 	if own != nil && own.isInteractive.Load() {
 		count--
 	}
-	// The count is out of date if the node has served no call since.
-	return count > 0 && now.Sub(*s.updatedAt.Load()) <= activeDuration
+	return count > 0
 }
 
 // Status describes one partition.
@@ -162,7 +160,8 @@ type Status struct {
 }
 
 // ListStatuses describes the partitions that the node has served lately, in no order.
-func (s *Scheduler) ListStatuses() (statuses []Status) {
+func (s *Scheduler) ListStatuses(now time.Time) (statuses []Status) {
+	s.updateIfOlder(now, maxUpdateAge)
 	for _, value := range s.shares.Range {
 		found := value.(*share)
 		found.mutex.Lock()
@@ -182,6 +181,12 @@ func (s *Scheduler) TakeWorkTimes() map[string]time.Duration {
 		found.mutex.Unlock()
 	}
 	return workTimes
+}
+
+func (s *Scheduler) updateIfOlder(now time.Time, age time.Duration) {
+	if updatedAt := s.updatedAt.Load(); updatedAt == nil || now.Sub(*updatedAt) >= age {
+		s.update(now)
+	}
 }
 
 // update ends an interval: it measures each share, decides on the limits, and applies them.

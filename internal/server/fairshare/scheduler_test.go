@@ -173,7 +173,7 @@ func TestLimitAndShareEndAfterTheOverload(t *testing.T) {
 		t.Errorf("the share is not empty: %+v", found)
 	}
 	s.runFor(shareIdleTimeout)
-	if statuses := s.scheduler.ListStatuses(); len(statuses) != 1 {
+	if statuses := s.scheduler.ListStatuses(s.getTime()); len(statuses) != 1 {
 		t.Errorf("the statuses are %+v; expected only the neighbor's", statuses)
 	}
 }
@@ -197,8 +197,8 @@ func TestUnknownPartitionGetsNoShare(t *testing.T) {
 	s := newSimulation(0)
 	ticket, isAdmitted := s.scheduler.Admit(s.getTime(), "unknown", KindGet, 0)
 	ticket.Finish()
-	if s.scheduler.RecordFailure("unknown", true); !isAdmitted || len(s.scheduler.ListStatuses()) != 0 {
-		t.Errorf("isAdmitted is %t, and the statuses are %+v; expected true and none", isAdmitted, s.scheduler.ListStatuses())
+	if s.scheduler.RecordFailure("unknown", true); !isAdmitted || len(s.scheduler.ListStatuses(s.getTime())) != 0 {
+		t.Errorf("isAdmitted is %t, and the statuses are %+v; expected true and none", isAdmitted, s.scheduler.ListStatuses(s.getTime()))
 	}
 }
 
@@ -208,12 +208,12 @@ func TestOnlyReadsAndSmallWritesOfAnotherPartitionAreInteractive(t *testing.T) {
 	load.load = 0.1
 	s.startSource(load)
 	neighbor, _ := s.startNeighbor()
-	if !s.scheduler.HasInteractiveNeighbor(s.getTime(), "hot") || s.scheduler.HasInteractiveNeighbor(s.getTime(), "neighbor") {
+	if !s.scheduler.HasInteractiveNeighbor("hot") || s.scheduler.HasInteractiveNeighbor("neighbor") {
 		t.Error("expected an interactive neighbor only for the partition with large writes")
 	}
 	neighbor.load = 0
 	s.runFor(2 * activeDuration)
-	if s.scheduler.HasInteractiveNeighbor(s.getTime(), "hot") {
+	if s.scheduler.HasInteractiveNeighbor("hot") {
 		t.Error("an idle partition counts as an interactive neighbor")
 	}
 }
@@ -228,4 +228,30 @@ func TestOnsetOfAnOverloadDelaysTheNeighborBriefly(t *testing.T) {
 			t.Errorf("a call of the neighbor took %v; expected at most 60 ms", actual)
 		}
 	})
+}
+
+// A former leader is in this state: its calls stop succeeding while a limit is in force.
+func TestLimitEndsWithoutSuccessfulCalls(t *testing.T) {
+	s := newSimulation(0)
+	neighbor, _ := s.startNeighbor()
+	hot := s.startSource(hotScans)
+	s.runFor(2 * time.Second)
+	hot.load, neighbor.load = 0, 0
+	s.runFor(time.Minute)
+	for index := range 500 {
+		if ticket, isAdmitted := s.scheduler.Admit(s.getTime(), "hot", KindScan, 0); !isAdmitted || ticket.Delay > 0 {
+			t.Fatalf("call %d has isAdmitted %t and a delay of %v; expected no limit", index, isAdmitted, ticket.Delay)
+		}
+	}
+}
+
+func TestOneSlowWriteDoesNotBlockLaterBatches(t *testing.T) {
+	now, limited := time.Now(), &share{}
+	limited.kinds[KindWrite].costSeconds = 1
+	limited.setLimit(now, 1, 0)
+	for index := range 2 {
+		if _, isAdmitted := limited.admitCall(now.Add(time.Duration(index)*time.Second), KindWrite, 1<<20, true); !isAdmitted {
+			t.Errorf("batch %d was refused; expected one to be admitted each second", index)
+		}
+	}
 }

@@ -20,7 +20,8 @@ const (
 )
 
 const (
-	updateInterval = 20 * time.Millisecond
+	// An interval ends at a successful call after updateInterval, or else at any use after maxUpdateAge.
+	updateInterval, maxUpdateAge = 20 * time.Millisecond, 200 * time.Millisecond
 	// A partition is active for activeDuration after a call, and forgotten after shareIdleTimeout.
 	activeDuration, shareIdleTimeout = time.Second, 10 * time.Minute
 	maxWriteTimeAge                  = 5 * time.Second
@@ -35,6 +36,8 @@ const (
 	// wait up to maxDelay behind fewer than minQueueLength calls, so that a loader with few batches in flight is only slowed.
 	targetDelay, maxDelay = 40 * time.Millisecond, 500 * time.Millisecond
 	minQueueLength        = 20
+	// maxReservation bounds how far ahead a flow has used its rate, because one slow call can inflate the estimated cost.
+	maxReservation = 2 * maxDelay
 	// burstDuration is the unused time that a flow keeps. It covers the imprecision of timers.
 	burstDuration = 2 * time.Millisecond
 	// maxWaitingBytes bounds a partition's delayed calls, other than the first of each flow. Each counts with its stack.
@@ -129,7 +132,7 @@ func (s *share) admitCall(now time.Time, kind Kind, requestBytes int, hasNeighbo
 				return Ticket{}, false
 			}
 		}
-		selected.nextStartAt = now.Add(delay + convertToDuration(cost/selected.rate))
+		selected.nextStartAt = now.Add(convertToDuration(min(delay.Seconds()+cost/selected.rate, maxReservation.Seconds())))
 	}
 	s.backlogSum += max(backlog-ticket.Delay.Seconds()*selected.rate, 0)
 	if ticket.isUnlimited = s.limit == 0; ticket.isUnlimited {

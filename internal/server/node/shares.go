@@ -57,7 +57,7 @@ func (n *node) admitUnaryCall(
 
 // suggestBatchBytes returns the suggested_batch_bytes of a response to a Batch for partition name.
 func (n *node) suggestBatchBytes(name string) uint32 {
-	if n.shares.HasInteractiveNeighbor(time.Now(), name) {
+	if n.shares.HasInteractiveNeighbor(name) {
 		return sharedBatchBytes
 	}
 	return 0
@@ -89,7 +89,7 @@ func (n *node) findOwnedStore(name string) *partition.Store {
 
 // collectShares names the partitions with a limit first, and then those with the most refusals.
 func (c stateCollector) collectShares(w sampleWriter) {
-	statuses := c.shares.ListStatuses()
+	statuses := c.shares.ListStatuses(time.Now())
 	slices.SortFunc(statuses, func(a, b fairshare.Status) int {
 		return cmp.Or(cmp.Compare(b.Limit, a.Limit), cmp.Compare(b.RefusalCount, a.RefusalCount), cmp.Compare(a.Partition, b.Partition))
 	})
