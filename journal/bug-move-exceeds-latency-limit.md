@@ -82,7 +82,7 @@ Without the backoff, a jump of traffic had 1.26 (86), 1.27 (100) and 1.42 (105),
 **An overloaded source.** Five moves had ratios of 8.18 (22), 3.85 (24; the only one with a backoff), 5.27 (22), 6.73 (22) and 3.35 (20). In the whole seconds
 before the cutover, the last three had 1.15, 1.00 and 1.28. In the two seconds after each move, 69 to 99% of the destination's reads were slow.
 The partition's traffic, 120% of what a group can serve, overloads the destination as it did the
-source. No pacing of the move can prevent that. It needs a fair share of reads for each partition, which was not attempted; see [its test](bug-overload-delays-other-requests.md).
+source. No pacing of the move can prevent that. It needs a fair share of reads for each partition, which [came later](fair-shares.md).
 
 **The benchmark's longer runs.** `partition verify` took 71 s of a run of 184 s. It is paced, and now reads each replica twice: its records, and then its files.
 

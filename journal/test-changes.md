@@ -268,3 +268,12 @@ The reviewer changed these, after a poll stopped [accepting an unknown incarnati
 
 `TestMovesAreASeparateAddition` refused every package of the library in the plain store. The check for copied files is now written once, in `move/origin`, so the test
 permits exactly that package. It still fails for any other, also one that `move/origin` would import.
+
+## Fair shares
+
+| Test | Change |
+| --- | --- |
+| `readlimit.TestKnownIssueReadsOfAnOverloadedPartitionDelayTheOtherPartitions` | Now the regression test `TestReadsOfAnOverloadedPartitionDoNotDelayTheOtherPartitions`. It also runs at 500% of the slots, and permits no refusal. |
+| The other tests of `readlimit` | They name a partition and release a slot. No check changed. |
+| `TestLoadDividesCPUTimeByRequestCount` | Now `TestLoadDividesCPUTimeByMeasuredTime`, because that division was replaced. |
+| Four tests of `fairshare`, during its design | The recovery from other latency gets 30 s instead of 20. A neighbor that starts during an overload is measured after 0.5 s, and one beside two overloads after both onsets. A jump from no traffic to half of the node may have 200 refusals. |

@@ -36,3 +36,22 @@ The apply finds the records cached, so the check adds CPU time on the leader and
 
 These runs resolve no cost in latency, and up to 15% in a load. The highest rate of single writes was not measured. Checking only while damage is known would remove the cost,
 and would let the first write to a lost block stop its partition.
+
+### At the peak rate
+
+4,000 concurrent writers of 100-byte values to 100,000 keys, and an `import` of new edges in random order, for 3 s each. The cluster and the client shared four cores of a busy
+machine, with the files in memory. The three builds alternated.
+
+| | Without the check | The first check | Now |
+| --- | --- | --- | --- |
+| Writes/s | 42,600, 43,200, 42,100 | 35,600, 29,300, 33,000 | 36,500, 40,700, 36,600 |
+| `import`, MB/s | 24.7, 21.5, 17.7 | 19.4, 17.9, 18.0 | 19.1, 21.4, 19.0 |
+| The check's part of the leader's CPU time under those writes, one profile | | 28% | 14% |
+
+The median cost in writes/s fell from 22% to 14%. That in a load is within the noise. Three changes were measured together:
+
+- Growing the stack of each write's goroutine for Pebble took 9% of the leader. A key that is not cached is now read on a reused goroutine. Stack growth elsewhere was still 10%.
+- The check of the write results looked the ID up, though it needs only the range that is cached: 2.4%.
+- A load's keys were sorted before the filter excluded most of them. With the apply's, sorting took 11% of the leader, and now 5%.
+
+Not built: checking concurrent writes as one sorted batch, as the apply reads them.

@@ -1,0 +1,56 @@
+# A fair share for each partition
+
+## The problem
+
+One overloaded partition delayed every other partition of its group, and took that overload along at a cutover. An `import` raised a neighbor's p99 from 2.6 to 249 ms.
+The goal: beside five times the group's capacity, the neighbors keep their p99 within 2x and see no error, and a partition alone keeps its peak rate.
+
+## Where a neighbor waited
+
+The third release, profile `reference`, with the cluster and both generators on four cores of a busy machine. The neighbor sent 1,000 requests/s. The last
+column is from an execution trace of the leader over 1 s, in which the neighbor made about 830 reads.
+
+| Overload | Neighbor's read p99, ms | Write p99, ms | Its reads were blocked |
+| --- | --- | --- | --- |
+| Scans of 200 records | 4.4 to 343 | 4.8 to 93 | 12 s. The read queue held 1,380 s of all waiting, and ReadIndex rounds 52 s |
+| Small writes | 4.3 to 112 | 4.9 to 130 | 7.5 s. ReadIndex rounds held 9.3 s of waiting, and the store's apply 0.7 s |
+| `import` of edges | 4.4 to 101 | 5.1 to 156 | 5.0 s. ReadIndex rounds held 5.6 s, and the apply 0.7 s |
+
+Only the scans' delay was in a queue that a fair order could fix. Under writes, a read waited for its round, and so for the Raft loop, the followers and the cores.
+
+## Options
+
+Only the last row was built, together with a fair read queue. The others were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| Fair queues alone | They keep the node saturated. The log, the Go scheduler and the garbage collector stay shared. |
+| A fair queue for block reads | The read slots already keep that queue at a few reads. |
+| A small fixed window for a partition's writes | Its rate falls with the latency, so a slow disk would refuse normal traffic. |
+| A target for the node's CPU use | Batching makes that use a poor measure: [2.7 cores at 11,500 requests/s, and 3.5 at three times as many](foreground-cost.md). |
+| A limit whenever neighbors are slow | A noisy host would cause refusals. |
+| **A rate limit in measured time, for a partition that has a backlog, exceeds its usual traffic, and slows its neighbors** | [architecture.md](../docs/architecture.md#fair-shares) has its rules. |
+
+Each flow of a limited partition has a next start time, so a call is delayed or refused at its arrival, and no queue is kept. The time of a read is that for which it holds a slot, and
+that of a write is the store's check and apply. Both are wall-clock times: they include waiting for the disk and for a core, and count parallel reads of a batch once. The time outside the store
+is a constant of 5 or 10 µs for each call or KiB. `used_cores` divides the process's CPU time by the same figures.
+
+A batch is one log entry and one apply, so no rate makes a large one harmless. The node therefore suggests 16 KiB beside other partitions, and `import` divides its batches.
+
+## What failed
+
+The first five were found by the simulation in `fairshare`, whose cores have one queue, and the others on real processes.
+
+| First design | Result | Now |
+| --- | --- | --- |
+| A limit ends when no partition is light | The neighbor's own backlog made it heavy, so the limit ended every 150 ms. Its p99 stayed near 100 ms, from 4.2. | A limit ends when no unlimited partition is active |
+| Cut while the average of slow calls is high | The average outlasted the harm: the partition got a third of the node | Each slow call is paid for once, by a cut and a later rise |
+| Writes may wait for 250 ms | A cut took effect that late: p99 10 to 12 ms | 40 ms, unless few are waiting |
+| Learn a missing baseline as soon as the limit begins | It was 42 ms, from the draining backlog | The drain is excluded |
+| Act only on measured harm | The first wave delayed the neighbor by 130 ms | A sudden backlog is paced at once: 17 to 33 ms |
+| Turn that pacing into a limit | A harmless jump to half of the node had 18,000 refusals | The pace doubles every 70 ms until there is harm: 0 to 140 refusals |
+| An idle partition keeps its usual traffic | An earlier burst became the lowest limit, and an `import` left a p99 of 30 ms | It falls to 0: 13 ms |
+| Relearn the baseline whenever the limit is at its lowest | It crept from 4.0 to 7.1 ms | Only while the neighbors are slow |
+| The client counts attempts when they end, and forgets after 250 ms | Its refused calls returned together | It counts at the start, and forgets after 1 s |
+| Calls are unary until the stream is open | A new client could send thousands, each many times as costly | After 8, they wait up to 100 ms for the stream |
+
