@@ -3,12 +3,18 @@ package move
 import "github.com/porchester-graph/bulkmover/move/catalog"
 
 // DiscardCopy deletes this replica's files of store id, which then lags. It is for a host whose disk is too full to
-// append the committed entry that removes the store.
+// append the committed entry that removes the store. The copy creates no file until the catalog has a new term or a
+// snapshot. If that still lists the store, the copy is repaired from the peers.
 func (r *Replica) DiscardCopy(id uint64) {
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		if store := current.GetStore(id); store != nil {
-			r.removeStore(id)
-			r.startCopy(id, store.GetLastIndex())
+		store, existing := current.GetStore(id), r.GetCopy(id)
+		if store == nil || existing != nil && existing.isDiscarded.Load() {
+			return
 		}
+		r.removeStore(id)
+		discarded := r.newCopy(id, store.GetLastIndex())
+		discarded.isDiscarded.Store(true)
+		discarded.stopServing()
+		r.installCopy(discarded)
 	})
 }

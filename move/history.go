@@ -77,6 +77,8 @@ func (r *Replica) announceTerm() {
 	start := r.catalog.GetLastTermStart()
 	for _, existing := range r.ListCopies() {
 		existing.termStart.Store(start)
+		// After a forced recovery, the log can lack the entry that removes a discarded store.
+		existing.isDiscarded.Store(false)
 		notify.Wake(existing.wake)
 	}
 }

@@ -45,6 +45,8 @@ type StoreReplica struct {
 	store atomic.Pointer[Store]
 	// isDamaged is true while the store is no basis for a repair, and must be replaced.
 	isDamaged atomic.Bool
+	// isDiscarded is true from DiscardCopy until announceTerm. The copy is lagging and has no files during that time.
+	isDiscarded atomic.Bool
 	// isHistoryChecked is true once checkHistory has decided.
 	isHistoryChecked atomic.Bool
 	// hasNewLog is true from a peer's snapshot that does not continue the catalog until compareUnknownHistory.
@@ -303,6 +305,10 @@ func (c *StoreReplica) run() {
 
 // step opens the store, repairs it, applies one batch of commands or waits for one.
 func (c *StoreReplica) step() error {
+	if c.isDiscarded.Load() {
+		c.waitForWake()
+		return nil
+	}
 	store := c.getOpenStore()
 	if store == nil && !c.isDamaged.Load() {
 		return c.openWithRetries()

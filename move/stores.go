@@ -42,15 +42,25 @@ func (r *Replica) getOrStartCopy(id, lastIndex uint64) *StoreReplica {
 	return r.startCopy(id, lastIndex)
 }
 
-// startCopy starts a new copy of store id, and stops the existing one. The new copy opens the store only after that
-// has stopped, and after any removal of the store has ended.
+// startCopy starts a new copy of store id, and stops the existing one.
 func (r *Replica) startCopy(id, lastIndex uint64) *StoreReplica {
+	return r.installCopy(r.newCopy(id, lastIndex))
+}
+
+func (r *Replica) newCopy(id, lastIndex uint64) *StoreReplica {
 	ctx, cancel := context.WithCancel(r.ctx)
-	started := &StoreReplica{
+	created := &StoreReplica{
 		replica: r, id: id, logger: r.config.Logger.With("store", id), ctx: ctx, cancel: cancel,
 		stopped: make(chan struct{}), wake: make(chan struct{}, 1), machine: storemachine.New(lastIndex),
 	}
-	started.termStart.Store(r.catalog.GetLastTermStart())
+	created.termStart.Store(r.catalog.GetLastTermStart())
+	return created
+}
+
+// installCopy runs started, a new copy, and stops the existing one. started opens the store only after that has stopped,
+// and after any removal of the store has ended.
+func (r *Replica) installCopy(started *StoreReplica) *StoreReplica {
+	id := started.id
 	r.copiesMutex.Lock()
 	defer r.copiesMutex.Unlock()
 	released := r.removing[getRemovalKey(id)]

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
@@ -77,10 +78,15 @@ func TestFullFollowerDeletesADroppedPartition(t *testing.T) {
 	// The follower cannot append this write, and so receives no later entry.
 	records.putRecord("key", "later")
 	c.runCommand("partition drop %s --yes", records.partition)
-	c.waitUntil(func() error {
+	checkNoStores := func() error {
 		stores := c.listFiles(full, "stores/*")
 		return checkCondition(len(stores) == 0, "node %d has the stores %v", full, stores)
-	})
+	}
+	c.waitUntil(checkNoStores)
+	// The follower asks its leader every second, and its catalog still lists the store.
+	for deadline := time.Now().Add(2500 * time.Millisecond); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		c.requireNoError(checkNoStores())
+	}
 	c.setFaults(faultinject.Faults{}, full)
 	c.waitUntilCurrent(sourceGroup)
 }
