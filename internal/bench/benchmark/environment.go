@@ -35,6 +35,8 @@ type environment struct {
 	client    *client.Client
 	// createdPartitions are dropped from an existing cluster by close.
 	createdPartitions []partition
+	// portReleases end the reservations of a local cluster's ports, which must outlast its stops. close calls them.
+	portReleases []func()
 }
 
 // openEnvironment connects to the cluster, after starting a local one under initialProfile.
@@ -98,7 +100,9 @@ func (e *environment) disconnect() (err error) {
 		e.client.Close()
 	}
 	if e.local != nil {
-		err = e.local.Stop()
+		var releasePorts func()
+		releasePorts, err = e.local.StopKeepingPorts()
+		e.portReleases = append(e.portReleases, releasePorts)
 	}
 	e.client, e.local = nil, nil
 	return err
@@ -121,6 +125,9 @@ func (e *environment) close() error {
 		errs = append(errs, visitPartitions(ctx, e.createdPartitions, e.dropPartition))
 	}
 	errs = append(errs, e.disconnect())
+	for _, releasePorts := range e.portReleases {
+		releasePorts()
+	}
 	if e.directory != "" && !e.config.KeepData {
 		errs = append(errs, os.RemoveAll(e.directory))
 	}

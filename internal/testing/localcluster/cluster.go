@@ -287,12 +287,20 @@ func (c *Cluster) writeDescriptionLocked() error {
 // Stop terminates every node, and releases the ports and the directory. It keeps the files. It
 // reports the nodes that failed to exit cleanly; a second call does nothing.
 func (c *Cluster) Stop() error {
+	releasePorts, err := c.StopKeepingPorts()
+	releasePorts()
+	return err
+}
+
+// StopKeepingPorts is Stop for a directory that will be started again. No other local cluster draws its ports until
+// releasePorts is called.
+func (c *Cluster) StopKeepingPorts() (releasePorts func(), err error) {
 	c.mutex.Lock()
 	wasStopped := c.isStopped
 	c.isStopped = true // From here on, processes and ports do not change.
 	c.mutex.Unlock()
 	if wasStopped {
-		return nil
+		return func() {}, nil
 	}
 	results := make(chan error)
 	for _, process := range c.processes {
@@ -302,8 +310,7 @@ func (c *Cluster) Stop() error {
 	for range c.processes {
 		errs = append(errs, <-results)
 	}
-	c.ports.releaseAll()
-	return errors.Join(append(errs, c.lock.Close())...)
+	return c.ports.releaseAll, errors.Join(append(errs, c.lock.Close())...)
 }
 
 // BuildBinary builds the bulkmover executable into outputDirectory and returns its path. The working
