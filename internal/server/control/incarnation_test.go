@@ -42,12 +42,14 @@ func TestOnlyRecordedVotersCanRebuildGroup(t *testing.T) {
 		return target.waitForPoll(t.Context(), time.Now()).isAnswered
 	}
 	requireEqual(t, "whether the new node's group is accepted", formGroup(newNode), false)
+	requireEqual(t, "whether a rebuild could accept the new node's group", target.formation.Load().isRecent(), false)
 	requireEqual(t, "the recorded node count", len(current.getNodes(target)), 4)
 	waitUntil(t, "the voters wait for a rebuild", func() bool {
 		requireEqual(t, "whether the voters' group is accepted without a rebuild", formGroup(fake.nodes...), false)
 		return target.formation.Load().isRecent()
 	})
 	mustCall(c, (*Service).RebuildGroup, &bulkmoverpb.RebuildGroupRequest{Group: 1})
+	waitUntil(t, "the rebuild by the voters is accepted", func() bool { return target.waitForPoll(t.Context(), time.Now()).isAnswered })
 	requireEqual(t, "the recorded node count", len(current.getNodes(target)), 3)
 }
 
