@@ -91,9 +91,13 @@ func (c *StoreReplica) getRepairConfig() repair.Config {
 
 // fetchMissingFile tries once to get a file that ingest, the command at index, needs.
 func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, file *clusterpb.File) error {
-	if latest := c.latestFileWait.Load(); latest == nil || latest.index != index {
-		c.latestFileWait.Store(&fileWait{index: index, startedAt: time.Now()})
-	} else if time.Since(latest.startedAt) >= missingFileWarningDelay && !latest.isLogged.Swap(true) {
+	latest := c.latestFileWait.Load()
+	if latest == nil || latest.index != index {
+		latest = &fileWait{index: index, startedAt: time.Now()}
+		c.latestFileWait.Store(latest)
+	}
+	isOverdue := time.Since(latest.startedAt) >= missingFileWarningDelay
+	if isOverdue && !latest.isLogged.Swap(true) {
 		c.logger.Warn("the store is waiting for a file of a move that no live peer has or has applied", "index", index)
 	}
 	c.isWaitingForFile.Store(true)
@@ -102,9 +106,13 @@ func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, 
 		Calls: transfer.NewCalls(time.Now()), Config: c.getRepairConfig(), Peers: c.replica.GetPeers().ListAddresses(),
 		Index: index, Ingest: ingest, File: file,
 	}
-	// The file is committed, so it is staged even within the disk's margin, which PeerService.StageFile would refuse.
+	// A move continues without a replica whose disk is low, and would fill that disk through these fetches. Such a replica
+	// repairs later from a peer that has applied the file. It uses its margin only for a file that none can apply.
 	execute := func(ctx context.Context, call transfer.Call) (proto.Message, error) {
 		if request, isLocal := call.Request.(*clusterpb.StageFileRequest); isLocal {
+			if err := c.replica.config.Storage.CheckSpaceForStaging(request.Priority); err != nil && !isOverdue {
+				return nil, err
+			}
 			return nil, c.replica.config.Bulk.StageFile(ctx, request, new(atomic.Uint64))
 		}
 		return c.replica.CallPeer(ctx, call)

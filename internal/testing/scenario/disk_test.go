@@ -127,6 +127,25 @@ func TestMovePausesBeforeDiskFills(t *testing.T) {
 	}
 }
 
+// The other replicas commit every chunk, which the one with the low disk must not fetch from them.
+func TestReplicaWithALowDiskTakesNoFurtherChunks(t *testing.T) {
+	c := startCluster(t)
+	model := c.loadPartition("moving", sourceGroup, partitionBytes)
+	id := c.startSlowMove(model.Partition, destinationGroup)
+	lowID := c.getLeader(destinationGroup)
+	c.limitFreeSpace(freeBytesForWritesOnly, lowID)
+	c.releaseMove(id)
+	c.waitForCompletion(id)
+	c.checkModel(model, destinationGroup)
+	for _, replica := range c.getMove(id).Progress.Replicas {
+		if replica.NodeId == lowID && replica.CopiedBytes > partitionBytes*3/4 {
+			t.Errorf("node %d has copied %d of %d bytes with a low disk", lowID, replica.CopiedBytes, partitionBytes)
+		}
+	}
+	c.setFaults(faultinject.Faults{}, lowID)
+	c.checkPartition(model, destinationGroup)
+}
+
 func TestFailedLogSyncStopsTheReplica(t *testing.T) {
 	c := startCluster(t)
 	model := c.loadPartition("moving", sourceGroup, partitionBytes)
