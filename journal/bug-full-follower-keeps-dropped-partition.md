@@ -13,4 +13,9 @@ earlier state of its own. A snapshot would also have carried the news, but needs
 The test passed only when a poll fell between the two. Now the replacement is lagging and opens nothing. It cannot be left out, because readers expect a copy of each store in the catalog.
 Nor can it wait forever, because a forced recovery can discard the removal. So it resumes when the catalog has a new term or a snapshot. The test now checks that the store stays deleted.
 
-**Test.** `TestFullFollowerDeletesADroppedPartition`. **Cost.** One call a second while a follower is full.
+**A third bug.** The early removal required a proven log. After a reboot, the proof needs the leader's entries, and so the space that only the removal frees. Dropping the condition was rejected:
+during the log's replay the catalog is behind its stores, so the leader could confirm the catalog while a store holds later writes that the leader's history lacks. An unproven follower now
+needs two prefixes, each confirmed by index and term: the store's data is within its catalog, and its catalog is within the leader's, which has committed the removal. It still keeps a store
+that is damaged, has a superseded copy or records no term, and all stores under a leader of the third release.
+
+**Tests.** `TestFullFollowerDeletesADroppedPartition`, `TestRebootedFullFollowerDeletesADroppedPartition` and those in `move/discard_test.go`. **Cost.** One call a second while a follower is full.

@@ -18,3 +18,14 @@ func (r *Replica) DiscardCopy(id uint64) {
 		r.installCopy(discarded)
 	})
 }
+
+// IsWithinHistory reports whether all data in the copy's files is known to come from the entries that current has applied,
+// which end at appliedIndex. The copy may be nil.
+func (c *StoreReplica) IsWithinHistory(current *catalog.Catalog, appliedIndex uint64) bool {
+	if c == nil {
+		return false
+	}
+	store := c.getOpenStore()
+	return store != nil && !c.isDamaged.Load() && !store.IsDamaged() && !c.hasSuperseded.Load() &&
+		classifyState(current, appliedIndex, store.GetState()) == catalog.PositionConfirmed
+}

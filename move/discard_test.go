@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 func TestDiscardedCopyStaysDeletedUntilTheNextTerm(t *testing.T) {
@@ -39,4 +40,30 @@ func TestDiscardedCopyStaysDeletedUntilTheNextTerm(t *testing.T) {
 	// A forced recovery can discard the entry that removes the store.
 	replica.Apply(move.Entry{Index: testLastIndex + 2, Term: 2})
 	waitUntil(t, "a new store for the repair", hasStore)
+}
+
+func TestCopyIsWithinHistoryOnlyIfTheCatalogHasAppliedItsData(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		storeTerms, catalogTerms []uint64
+		isExpected               bool
+	}{
+		"the same log":     {[]uint64{1, 1, 2}, []uint64{1, 1, 2}, true},
+		"a shorter log":    {[]uint64{1, 1, 2}, []uint64{1, 1}, false},
+		"another history":  {[]uint64{1, 1, 2}, []uint64{1, 1, 3}, false},
+		"an unknown term":  {[]uint64{0, 0, 0}, []uint64{1, 1, 2}, false},
+		"a longer history": {[]uint64{1, 1, 2}, []uint64{1, 1, 2, 3}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replica := openWithHistory(t, newHistory(test.storeTerms...), true)
+			restoreHistory(t, replica, newHistory(test.catalogTerms...))
+			local := replica.GetCopy(testStoreID)
+			waitUntil(t, "an open store", local.IsOpen)
+			replica.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
+				if actual := local.IsWithinHistory(current, appliedIndex); actual != test.isExpected {
+					t.Errorf("IsWithinHistory returned %t; expected %t", actual, test.isExpected)
+				}
+			})
+		})
+	}
 }

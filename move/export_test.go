@@ -57,6 +57,7 @@ func (c *StoreReplica) GetReplica() *Replica     { return c.replica }
 func (c *StoreReplica) GetRequiredIndex() uint64 { return c.getRequiredIndex() }
 func (c *StoreReplica) IsRepairing() bool        { return c.isRepairing.Load() }
 func (c *StoreReplica) IsDamaged() bool          { return c.isDamaged.Load() }
+func (c *StoreReplica) IsOpen() bool             { return c.getOpenStore() != nil }
 func (c *StoreReplica) IsIdle() bool             { return c.isIdle() }
 
 func (c *StoreReplica) OpenView(ctx context.Context, index uint64) (View, error) {

@@ -182,10 +182,12 @@ func (x *ListRemovedStoresRequest) GetApplied() *LogPosition {
 }
 
 type ListRemovedStoresResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreIds      []uint64               `protobuf:"varint,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StoreIds []uint64               `protobuf:"varint,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// Whether the leader's catalog records the caller's last entry with the same term, and not only no conflicting one.
+	IsHistoryConfirmed bool `protobuf:"varint,210,opt,name=is_history_confirmed,json=isHistoryConfirmed,proto3" json:"is_history_confirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListRemovedStoresResponse) Reset() {
@@ -225,6 +227,13 @@ func (x *ListRemovedStoresResponse) GetStoreIds() []uint64 {
 	return nil
 }
 
+func (x *ListRemovedStoresResponse) GetIsHistoryConfirmed() bool {
+	if x != nil {
+		return x.IsHistoryConfirmed
+	}
+	return false
+}
+
 var File_clusterpb_replica_recovery_proto protoreflect.FileDescriptor
 
 const file_clusterpb_replica_recovery_proto_rawDesc = "" +
@@ -239,9 +248,10 @@ const file_clusterpb_replica_recovery_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\fR\aentries\"t\n" +
 	"\x18ListRemovedStoresRequest\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x04R\bstoreIds\x12;\n" +
-	"\aapplied\x18\x02 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\aapplied\"8\n" +
+	"\aapplied\x18\x02 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\aapplied\"k\n" +
 	"\x19ListRemovedStoresResponse\x12\x1b\n" +
-	"\tstore_ids\x18\x01 \x03(\x04R\bstoreIdsB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\tstore_ids\x18\x01 \x03(\x04R\bstoreIds\x121\n" +
+	"\x14is_history_confirmed\x18\xd2\x01 \x01(\bR\x12isHistoryConfirmedB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_replica_recovery_proto_rawDescOnce sync.Once

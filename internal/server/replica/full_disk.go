@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -20,8 +19,7 @@ const removedStoresInterval = time.Second
 func (r *Replica) runEarlyStoreRemoval(ctx context.Context) error {
 	return notify.RunPeriodically(ctx, removedStoresInterval, func() error {
 		leader := r.GetLeadership()
-		if r.disk.Load().freeBytes >= r.getMinFreeBytes().forAppends || !r.peers.getPeer(leader.NodeID).isLive ||
-			!r.proof.isProven.Load() {
+		if r.disk.Load().freeBytes >= r.getMinFreeBytes().forAppends || !r.peers.getPeer(leader.NodeID).isLive {
 			return nil
 		}
 		removedIDs, err := r.fetchRemovedStores(ctx, leader.NodeID)
@@ -35,10 +33,17 @@ func (r *Replica) runEarlyStoreRemoval(ctx context.Context) error {
 	})
 }
 
+// fetchRemovedStores returns the stores to delete. A full follower cannot prove its log, so one with an unproven log
+// needs this evidence instead: the catalog has applied all of the store's data, and the leader has applied all of the
+// catalog's entries and then the removal. The store then holds nothing that the committed log has not removed.
 func (r *Replica) fetchRemovedStores(ctx context.Context, leaderID uint64) ([]uint64, error) {
-	request := &clusterpb.ListRemovedStoresRequest{}
+	request, isProven := &clusterpb.ListRemovedStoresRequest{}, r.proof.isProven.Load()
 	r.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
-		request.StoreIds = slices.Collect(maps.Keys(current.GetLastIndexes()))
+		for id := range current.GetLastIndexes() {
+			if isProven || r.moves.GetCopy(id).IsWithinHistory(current, appliedIndex) {
+				request.StoreIds = append(request.StoreIds, id)
+			}
+		}
 		request.Applied = &clusterpb.LogPosition{Index: appliedIndex, Term: current.GetLastTerm()}
 	})
 	connection, err := r.config.Pool.Get(r.peers.getAddress(leaderID), transport.ClassControl)
@@ -48,7 +53,10 @@ func (r *Replica) fetchRemovedStores(ctx context.Context, leaderID uint64) ([]ui
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	response, err := clustergrpc.NewPeerClient(connection).ListRemovedStores(ctx, request)
-	return response.GetStoreIds(), err
+	if err != nil || !isProven && !response.IsHistoryConfirmed {
+		return nil, err
+	}
+	return response.StoreIds, nil
 }
 
 // ListRemovedStores answers runEarlyStoreRemoval. It lists no store of a caller whose catalog is not an earlier state of
@@ -62,7 +70,8 @@ func (r *Replica) ListRemovedStores(
 	response := &clusterpb.ListRemovedStoresResponse{}
 	r.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
 		class := current.ClassifyPosition(request.Applied.GetIndex(), request.Applied.GetTerm(), appliedIndex)
-		if class == catalog.PositionConfirmed || class == catalog.PositionUnverified {
+		response.IsHistoryConfirmed = class == catalog.PositionConfirmed
+		if response.IsHistoryConfirmed || class == catalog.PositionUnverified {
 			response.StoreIds = slices.DeleteFunc(request.StoreIds, func(id uint64) bool { return current.GetStore(id) != nil })
 		}
 	})

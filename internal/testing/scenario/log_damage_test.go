@@ -61,7 +61,12 @@ func TestDamagedLogsAreRepairedOrCutByTheOperator(t *testing.T) {
 	records.checkRecords(sourceGroup)
 }
 
-func TestFullFollowerDeletesADroppedPartition(t *testing.T) {
+func TestFullFollowerDeletesADroppedPartition(t *testing.T) { runDropWithFullFollower(t, false) }
+
+// The follower cannot prove its log, because that takes the entries that it has no space for.
+func TestRebootedFullFollowerDeletesADroppedPartition(t *testing.T) { runDropWithFullFollower(t, true) }
+
+func runDropWithFullFollower(t *testing.T, isRebooted bool) {
 	c := startCluster(t)
 	records := c.newRecordSet("dropped", sourceGroup)
 	records.putRecord("key", "value")
@@ -77,6 +82,11 @@ func TestFullFollowerDeletesADroppedPartition(t *testing.T) {
 	})
 	// The follower cannot append this write, and so receives no later entry.
 	records.putRecord("key", "later")
+	if isRebooted {
+		c.applyToNodes(c.KillNode, full)
+		c.applyToNodes(c.rebootHost, full)
+		c.applyToNodes(c.StartNode, full)
+	}
 	c.runCommand("partition drop %s --yes", records.partition)
 	checkNoStores := func() error {
 		stores := c.listFiles(full, "stores/*")
