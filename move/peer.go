@@ -180,7 +180,7 @@ func (s peerService) buildStoreReport(
 	request *clusterpb.WatchStoreRequest,
 ) (report *clusterpb.StoreReport, local *StoreReplica) {
 	report = &clusterpb.StoreReport{
-		LeaderNodeId: s.config.Group.GetLeadership().NodeID, LimitedBy: s.config.Budget.GetLimit(),
+		LeaderNodeId: s.config.Group.GetLeadership().NodeID, LimitedBy: s.config.Budget.GetLimit(), KeepsDiskMargin: true,
 	}
 	if exportedAt := s.chunkExportedAt.Load(); exportedAt != nil {
 		report.ExportsChunks = time.Since(*exportedAt) < transfer.ExportActivityLifetime

@@ -1516,8 +1516,10 @@ type StoreReport struct {
 	OutdatedState *StoreState `protobuf:"bytes,110,opt,name=outdated_state,json=outdatedState,proto3" json:"outdated_state,omitempty"`
 	// Whether the node has lately exported a chunk of any store, and so needs its outgoing link for that.
 	ExportsChunks bool `protobuf:"varint,170,opt,name=exports_chunks,json=exportsChunks,proto3" json:"exports_chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Whether the node also fetches no committed file while disk_low. One of the previous release fills its disk with them.
+	KeepsDiskMargin bool `protobuf:"varint,220,opt,name=keeps_disk_margin,json=keepsDiskMargin,proto3" json:"keeps_disk_margin,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1728,6 +1730,13 @@ func (x *StoreReport) GetOutdatedState() *StoreState {
 func (x *StoreReport) GetExportsChunks() bool {
 	if x != nil {
 		return x.ExportsChunks
+	}
+	return false
+}
+
+func (x *StoreReport) GetKeepsDiskMargin() bool {
+	if x != nil {
+		return x.KeepsDiskMargin
 	}
 	return false
 }
@@ -2828,7 +2837,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12#\n" +
 	"\rchanges_after\x18\x05 \x01(\x04R\fchangesAfter\x124\n" +
 	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\x12'\n" +
-	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescanJ\x04\b\x15\x10\x16\"\xd6\t\n" +
+	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescanJ\x04\b\x15\x10\x16\"\x83\n" +
+	"\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2859,7 +2869,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x12unreadable_records\x18) \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x11unreadableRecords\x12!\n" +
 	"\fis_restoring\x18* \x01(\bR\visRestoring\x12G\n" +
 	"\x0eoutdated_state\x18n \x01(\v2 .bulkmover.cluster.v1.StoreStateR\routdatedState\x12&\n" +
-	"\x0eexports_chunks\x18\xaa\x01 \x01(\bR\rexportsChunksJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x81\x01\n" +
+	"\x0eexports_chunks\x18\xaa\x01 \x01(\bR\rexportsChunks\x12+\n" +
+	"\x11keeps_disk_margin\x18\xdc\x01 \x01(\bR\x0fkeepsDiskMarginJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +

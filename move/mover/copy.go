@@ -294,11 +294,11 @@ func (m *Mover) hasReceivingMajority() bool {
 	})
 }
 
-// findBlockingLowDisk returns a replica with a low disk if the others are no majority. Otherwise such a replica is left
-// behind, like one that is down.
+// findBlockingLowDisk returns a replica with a low disk if the others are no majority, or if it would fetch their files.
+// Otherwise such a replica is left behind, like one that is down.
 func (m *Mover) findBlockingLowDisk() *transfer.WatchedReplica {
 	for _, replica := range m.destination.listLiveMembers() {
-		if replica.Report.DiskLow && !m.hasReceivingMajority() {
+		if replica.Report.DiskLow && (!replica.Report.KeepsDiskMargin || !m.hasReceivingMajority()) {
 			return replica
 		}
 	}

@@ -193,7 +193,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 	n.runWhen(time.Duration(request.WaitMs)*time.Millisecond, hasChanged, func() {
 		report := &clusterpb.StoreReport{
 			CatalogIndex: n.appliedIndex, Members: n.members, Partition: n.catalog.GetPartition(request.Partition),
-			AvailableDiskBytes: availableDiskBytes - n.usedDiskBytes, DiskLow: n.isDiskLow,
+			AvailableDiskBytes: availableDiskBytes - n.usedDiskBytes, DiskLow: n.isDiskLow, KeepsDiskMargin: true,
 			ChangeIndexLimitBytes: partition.RetainedChangeIndexBytes, ExportsChunks: n.now < n.exportsChunksUntil,
 		}
 		storeID := cmp.Or(request.StoreId, report.Partition.GetStoreId())
