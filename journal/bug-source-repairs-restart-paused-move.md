@@ -28,3 +28,7 @@ store that can give up a covered range during a move, and a repair that copies t
 
 **One low disk.** A live replica with a low disk stopped all changes, although the same replica stopped nothing when it was down. It is now left behind (`simulation.TestMoveKeepsItsCopyWhileOneDiskIsLow`, which replaces the known
 issue's test). The index's default limit is also an eighth of the partition where that exceeds 4 GiB, which had lasted 2.4 hours at 10,000 writes/s. An overflow without a receiving majority, or under `--max-rate`, still aborts.
+
+Leaving it behind was not enough. The replica still applied each committed chunk, and fetched the missing file from a peer within its margin, which had been safe while the move paused. In a move of 200 MiB,
+180 MiB of free space fell to 14 MiB, below the floor for log appends. The simulator models no such use of space. A fetch now needs the margin of a repair, unless no peer has applied the file for 10 s, and the free space
+then stayed at 181 MiB. A replica of the previous release still fetches, so the move pauses for it (`StoreReport.keeps_disk_margin`). On a disk whose margin is over 512 MiB, fetches and repairs can use all but 512 MiB of it.

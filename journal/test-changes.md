@@ -277,3 +277,24 @@ permits exactly that package. It still fails for any other, also one that `move/
 | The other tests of `readlimit` | They name a partition and release a slot. No check changed. |
 | `TestLoadDividesCPUTimeByRequestCount` | Now `TestLoadDividesCPUTimeByMeasuredTime`, because that division was replaced. |
 | Four tests of `fairshare`, during its design | The recovery from other latency gets 30 s instead of 20. A neighbor that starts during an overload is measured after 0.5 s, and one beside two overloads after both onsets. A jump from no traffic to half of the node may have 200 refusals. |
+
+## Review of the changes for pacing, routing, fair shares and the earlier reviewers' own changes
+
+This is a model-labelled review, by a model that wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| The pacing models: a jump of traffic, token-bucket and queue disks, drift, slow disks, rare stalls | As strict. Their limits, seeds and durations are unchanged. A step of the wall clock now has a test too. |
+| The two deleted tests of the pause after slow syncs | Weaker: with `RecordLogSync` made empty, the tests of jumps, stalls and slow disks passed. `TestSlowLogSyncsStopTheRiseOfTheDisksLimit` fails then. |
+| `TestCapacityIsMeasuredOnlyFromAStandingQueue`, deleted | Replaced by the tests in capacity_test.go. One fails without the comparison with the recent peak. |
+| `TestFollowerPausesByTheLeadersClockUntilThatIsSilent`, `TestLowGroupLimitShortensTheWrites` | As strict. Their hints keep the devices' limits above the leader's. |
+| The tests of outrun moves | As strict for the new promise: a report within 2 minutes, no freeze, and a commit without a restart. An overflow of the change index must still abort. |
+| The three tests with two low disks instead of one | Weaker: nothing checked that one low disk is not filled, and [it was](bug-source-repairs-restart-paused-move.md). `TestReplicaWithALowDiskTakesNoFurtherChunks` now does. |
+| The tests of forwarding, of `readlimit`, of the change workers and of the load's division | As strict, or stricter. |
+| `TestQueueProperties` | As strict for the new rule. It no longer promises that no move waits beside a free slot: with one slot per group, a paused move can keep an idle group reserved. |
+| `TestOnlyRecordedVotersCanRebuildGroup` | Weaker: it passed without the comparison of the voters, because every group now waits for a command. It now requires that the other group cannot be given that permission, and again that the voters' group is accepted. |
+| `TestRevokedMoveThatARebuiltDestinationActivatesIsCompleted`, `TestRolledBackSourceWaitsWhileItsOnlyWitnessIsDown` | As strict. Only their set-up changed. |
+| `TestControlGroupWithoutItsVolumesDeniesNoPartition`, `TestEmptyRecordsDenyAndCreateNothingBesideAnEarlierCluster` | Stricter: the same refusal is required without a sync marker, which that decision no longer reads. |
+| `TestWriteAppliesAfterADeletionAboveADamagedBlock`, `TestRecoveryFromALostMajority` | As strict. Each now ensures the state that it had assumed. |
+| `TestFullFollowerDeletesADroppedPartition` | Stricter: the store must also stay deleted for 2.5 s. |
+| `TestMovesAreASeparateAddition`, and the example's tests that give a log an identity | As strict, except for the one permitted package. |
