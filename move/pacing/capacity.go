@@ -11,6 +11,8 @@ const (
 	// A device is saturated if it has had a backlog for backlogSampleCount samples. A token bucket, such as a cloud
 	// disk's cap, shows no backlog. It is saturated if it has stalled in each of stalledSliceCount slices.
 	backlogSampleCount, stalledSliceCount, samplesPerSlice = 3, 3, 4
+	// Those stalls must cover minStalledShare of the time in which the permitted rate was not used.
+	minStalledShare = 0.7
 	// A saturated device must also deliver minPeakShare of its most in the latest peakSampleCount. A stall with another
 	// cause fails that test, and a real fall of the capacity passes it within 2 s.
 	minPeakShare, peakSampleCount = 0.9, 56
@@ -36,10 +38,14 @@ const (
 type deviceSample struct {
 	elapsed   time.Duration
 	byteCount float64
+	// permitted is the bucket's rate in bytes per second, which the guard may hold below the device's limit.
+	permitted float64
 	// queueDelay is the time that the device needs for the bytes that it has not yet delivered.
 	queueDelay time.Duration
-	// hasBacklog is true if bytes waited for the device throughout, and hasStall if one operation waited very long.
-	hasBacklog, hasStall bool
+	// hasBacklog is true if bytes waited for the device throughout.
+	hasBacklog bool
+	// stallTime is the duration of the longest operation that has stalled, or 0.
+	stallTime time.Duration
 }
 
 // capacity keeps the rate of one device just below what it can deliver, so that its queue stays short. A saturated
@@ -79,7 +85,7 @@ func (c *capacity) addSample(sample deviceSample) (isMeasured bool) {
 		c.reduceLimit(max(delivered, minBytesPerSecond))
 		return true
 	}
-	if c.measured == 0 && c.remainingDistrust == 0 && sample.hasStall {
+	if c.measured == 0 && c.remainingDistrust == 0 && sample.stallTime > 0 && c.isShortfallFromStalls(samplesPerSlice) {
 		// A search exceeds a token bucket by far, and its measurement takes several slices.
 		if delivered := c.measureDelivery(len(c.samples)-1, samplesPerSlice); delivered > c.limit/3 && sample.byteCount > 0 {
 			c.limit = min(c.limit, max(stalledSearchHeadroom*delivered, minBytesPerSecond))
@@ -124,8 +130,13 @@ func (c *capacity) reduceLimit(delivered float64) {
 // measureSaturation returns the bytes per second of a saturated device, or else 0.
 func (c *capacity) measureSaturation() float64 {
 	// The sample before a window supplies its initial queue.
-	hasBacklog := c.freshSampleCount > backlogSampleCount
-	for index := 1; hasBacklog && index <= backlogSampleCount; index++ {
+	requiredCount := backlogSampleCount
+	if c.measured > 0 && c.age < c.holdTime {
+		// Below a measured capacity, a short backlog is more probably jitter.
+		requiredCount *= 2
+	}
+	hasBacklog := c.freshSampleCount > requiredCount
+	for index := 1; hasBacklog && index <= requiredCount; index++ {
 		hasBacklog = c.samples[len(c.samples)-index].hasBacklog
 	}
 	if delivered := c.measureNearPeak(backlogSampleCount, hasBacklog); delivered > 0 {
@@ -135,14 +146,25 @@ func (c *capacity) measureSaturation() float64 {
 	for slice := 0; isThrottled && slice < stalledSliceCount; slice++ {
 		isThrottled = c.hasStallIn(slice)
 	}
-	return c.measureNearPeak(stalledSliceCount*samplesPerSlice, isThrottled)
+	return c.measureNearPeak(stalledSliceCount*samplesPerSlice, isThrottled && c.isShortfallFromStalls(stalledSliceCount*samplesPerSlice))
+}
+
+// isShortfallFromStalls reports whether the stalls of the latest sampleCount explain why they have delivered less than
+// was permitted. Otherwise something else sets the rate, which then says nothing about the device.
+func (c *capacity) isShortfallFromStalls(sampleCount int) bool {
+	var stalledSeconds, unusedSeconds float64
+	for _, sample := range c.samples[max(len(c.samples)-sampleCount, 0):] {
+		stalledSeconds += sample.stallTime.Seconds()
+		unusedSeconds += sample.elapsed.Seconds() - sample.byteCount/sample.permitted
+	}
+	return stalledSeconds >= minStalledShare*unusedSeconds
 }
 
 // hasStallIn takes the index of a slice, which is 0 for the latest.
 func (c *capacity) hasStallIn(slice int) bool {
 	end := len(c.samples) - slice*samplesPerSlice
 	for _, sample := range c.samples[max(end-samplesPerSlice, 0):end] {
-		if sample.hasStall {
+		if sample.stallTime > 0 {
 			return true
 		}
 	}

@@ -53,8 +53,8 @@ func TestCapacityIsFoundQuicklyFromAnyHint(t *testing.T) {
 
 func TestQueueWithAnotherCauseCostsAtMostATenthOfTheCapacity(t *testing.T) {
 	const actual = 312 * megabyte
-	for seed := range uint64(10) {
-		random := rand.New(rand.NewPCG(seed, 0))
+	for seed := range uint64(30) {
+		var random *rand.Rand
 		for name, addNoise := range map[string]func(*deviceSample){
 			"a constant delay": func(sample *deviceSample) { sample.queueDelay += 3 * time.Millisecond },
 			"jitter":           func(sample *deviceSample) { sample.queueDelay += time.Duration(random.ExpFloat64() * 1e6) },
@@ -65,6 +65,7 @@ func TestQueueWithAnotherCauseCostsAtMostATenthOfTheCapacity(t *testing.T) {
 			},
 		} {
 			m := &linkModel{capacity: capacity{deviceClass: linkClass, limit: initialBytesPerSecond}}
+			random = rand.New(rand.NewPCG(seed, 0))
 			before, _ := m.runFor(10*time.Second, actual, nil)
 			if rate, _ := m.runFor(time.Minute, actual, addNoise); rate < 0.9*before {
 				t.Errorf("%s, seed %d: the rate fell from %.0f to %.0f bytes/s", name, seed, before, rate)
@@ -98,4 +99,17 @@ func TestScansShareTheCPUSlotsAndAnEndedScanReturnsItsSlot(t *testing.T) {
 			t.Errorf("the scan without a slot waited %v; expected %v", waited, slotLease)
 		}
 	})
+}
+
+func TestStallsDoNotMeasureADeviceThatSomethingElseLimits(t *testing.T) {
+	c := capacity{deviceClass: diskClass}
+	c.restoreLimit(250 * megabyte)
+	for range 200 {
+		c.addSample(deviceSample{
+			elapsed: sampleDuration, byteCount: 50 * megabyte * sampleDuration.Seconds(), permitted: c.limit, stallTime: 8 * time.Millisecond,
+		})
+		if c.limit != 250*megabyte {
+			t.Fatalf("the limit is %.0f bytes/s; expected 250 MB/s", c.limit)
+		}
+	}
 }

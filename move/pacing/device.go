@@ -62,10 +62,10 @@ func newDevice(name string, meter queueMeter, class deviceClass) *device {
 // measureSample ends a sample that lasted elapsed. If isDisturbed, this process has stalled or paused its bulk work,
 // so its queues say nothing about the device.
 func (d *device) measureSample(now time.Time, elapsed time.Duration, isDisturbed bool) {
-	sample := deviceSample{elapsed: elapsed, byteCount: float64(d.bucket.takeUsage())}
+	sample := deviceSample{elapsed: elapsed, byteCount: float64(d.bucket.takeUsage()), permitted: d.bucket.getRate()}
 	d.tickBytes += sample.byteCount
 	if d.meter.takeSample(&sample); isDisturbed {
-		sample.hasBacklog, sample.hasStall, sample.queueDelay = false, false, 0
+		sample.hasBacklog, sample.stallTime, sample.queueDelay = false, 0, 0
 	}
 	if d.capacity.addSample(sample) && sample.hasBacklog {
 		// The margin below the capacity would need 20 to 40 times as long to drain the queue.

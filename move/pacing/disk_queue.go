@@ -21,21 +21,20 @@ const (
 
 // stallMeter notices the operations of one kind that take far longer than their median. It is a queueMeter.
 type stallMeter struct {
-	// median is in nanoseconds. Concurrent updates may overwrite each other.
-	median   atomic.Int64
-	hasStall atomic.Bool
+	// These are in nanoseconds. Concurrent updates may overwrite each other.
+	median, longestStall atomic.Int64
 }
 
 func (m *stallMeter) recordOperation(duration time.Duration) {
 	median := cmp.Or(time.Duration(m.median.Load()), duration)
 	if duration > stallFactor*median+stallMargin {
-		m.hasStall.Store(true)
+		m.longestStall.Store(max(m.longestStall.Load(), int64(duration)))
 	}
 	m.median.Store(int64(median + time.Duration(cmp.Compare(duration, median))*(median/medianStepDivisor+1)))
 }
 
 func (m *stallMeter) takeSample(sample *deviceSample) {
-	sample.hasStall = m.hasStall.Swap(false) || sample.hasStall
+	sample.stallTime = max(sample.stallTime, time.Duration(m.longestStall.Swap(0)))
 }
 
 // diskQueue bounds the bulk writes in progress, and is their queueMeter.
@@ -107,7 +106,7 @@ func (q *diskQueue) takeSample(sample *deviceSample) {
 	defer q.mutex.Unlock()
 	q.addWritersLocked(0)
 	sample.hasBacklog = q.fullTime.Seconds() >= backlogShare*sample.elapsed.Seconds()
-	if sample.hasBacklog && !sample.hasStall && q.completedCount > 0 {
+	if sample.hasBacklog && sample.stallTime == 0 && q.completedCount > 0 {
 		sample.queueDelay = sample.elapsed * time.Duration(max(q.writerCount-diskSlotCount, 0)) / time.Duration(q.completedCount)
 	}
 	q.fullTime, q.completedCount = 0, 0

@@ -11,6 +11,8 @@ const (
 	// The p99 is within slowRatio while at most 1% of the requests are slow. The limit may fall above maxSlowShare,
 	// and aims at targetSlowShare. A window is slow above slowWindowShare.
 	maxSlowShare, targetSlowShare, slowWindowShare = 0.0075, 0.005, 0.02
+	// A pause is slow above slowPauseShare. Fewer slow requests can be the end of a stall that bulk work has caused.
+	slowPauseShare = 0.15
 	// Harm is continuous after this many slow windows in a row. Fewer count as one stall.
 	continuousWindowCount = 3
 	// Stalls are attributed to bulk work from minStallCount, if the probability that the baseline has missed all of
@@ -24,7 +26,7 @@ const (
 	minStallBytesPerSecond = 16 << 20
 	// A first move starts at startBytesPerSecond. A search takes searchShare of the estimated headroom, and raises
 	// the limit to at most maxSearchGrowth times the usage. It needs searchRequestCount requests for each step.
-	startBytesPerSecond, searchShare, maxSearchGrowth, searchRequestCount = 32 << 20, 0.4, 4, 20
+	startBytesPerSecond, searchShare, maxSearchGrowth, searchRequestCount = 32 << 20, 0.4, 3, 20
 	// A p99 is usable from tailRequestCount requests.
 	tailRequestCount = 200
 	// Otherwise the limit rises slowly at first, and has doubled after a recovery time without a slow window. That
@@ -90,8 +92,10 @@ func (g *signalGuard) hasBaseline() bool { return len(g.baseline.windows) > 0 }
 
 func (g *signalGuard) isHarmContinuous() bool { return g.slowRunLength >= continuousWindowCount }
 
-// isSuspicious reports whether more pauses would show the cause of slow requests sooner.
-func (g *signalGuard) isSuspicious() bool { return g.trialLimit > 0 || g.hasTooManySlowRequests() }
+// isSuspicious reports whether more pauses would show sooner that slow requests, or a reduction, have another cause.
+func (g *signalGuard) isSuspicious() bool {
+	return g.recoveryTime > minRecoveryTime || g.hasTooManySlowRequests()
+}
 
 func (g *signalGuard) hasTooManySlowRequests() bool {
 	return g.evidence.stallCount > 1 && g.evidence.getSlowShare() > maxSlowShare
@@ -202,7 +206,7 @@ func (g *signalGuard) addPause(tick int64, requests histogram.Histogram, usage f
 		return
 	}
 	previous := g.baseline.getSummary()
-	if previous.countSlow(&requests) > slowWindowShare*float64(requests.GetCount()) {
+	if previous.countSlow(&requests) > slowPauseShare*float64(requests.GetCount()) {
 		g.acceptOtherCause(tick, requests)
 	} else {
 		g.baseline.addWindow(tick, requests)

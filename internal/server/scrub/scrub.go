@@ -31,9 +31,11 @@ const (
 	periodicScrubBytesPerSecond = 8 << 20
 	// A read-back takes at most readBackShare of the rate that the disk has been seen to write, because clients read
 	// from that disk too. Only the source's disk space waits for it.
-	readBackShare     = 0.75
-	scrubPollInterval = 200 * time.Millisecond
-	scrubErrorBackoff = 5 * time.Second
+	readBackShare = 0.75
+	// Only bulk writes measure that rate again, so a low one may be stale. Pacing can still hold a read-back below this.
+	minReadBackBytesPerSecond = 40 << 20
+	scrubPollInterval         = 200 * time.Millisecond
+	scrubErrorBackoff         = 5 * time.Second
 	// taskStartTimeout keeps a store whose queue is stalled from delaying the scrub of the others.
 	taskStartTimeout = 10 * time.Second
 )
@@ -246,7 +248,7 @@ func (p scrubPacer) Wait(ctx context.Context, byteCount int) error {
 	if p.isPeriodic {
 		limit = p.scrubber.periodicLimit
 	} else {
-		limit.SetLimit(rate.Limit(readBackShare * p.scrubber.config.Budget.GetDiskRate()))
+		limit.SetLimit(rate.Limit(max(readBackShare*p.scrubber.config.Budget.GetDiskRate(), minReadBackBytesPerSecond)))
 	}
 	for remainingBytes := byteCount; remainingBytes > 0; remainingBytes -= limit.Burst() {
 		if err := limit.WaitN(ctx, min(remainingBytes, limit.Burst())); err != nil {
