@@ -132,7 +132,7 @@ func (c *Catalog) isDiscarded(name string, id uint64) bool {
 func (c *Catalog) discardIncoming(command *clusterpb.DiscardIncoming) (Effect, error) {
 	name, id := command.GetPartition(), command.GetMoveId()
 	record := c.getIncoming(name, id)
-	if record == nil || isProtectedFrom(record, id) {
+	if record == nil || c.isProtectedFrom(record, id) {
 		c.raiseHighestID(name, id)
 		return Effect{}, nil
 	}

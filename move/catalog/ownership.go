@@ -115,8 +115,9 @@ func (c *Catalog) checkVacant(name string, id uint64) error {
 	if state := record.GetState(); state == Serving || state == Frozen {
 		return messagepb.NewInvalid("this group already owns partition %q", name)
 	}
-	if isProtectedFrom(record, id) {
-		return messagepb.NewInvalid("this group keeps a superseded copy of partition %q, which operation %d may not replace", name, id)
+	if c.isProtectedFrom(record, id) {
+		return messagepb.NewInvalid("this group keeps a superseded copy of partition %q, which operation %d may not replace; "+
+			"save it with 'bulkmover node export', and delete it with 'bulkmover partition discard-copy'", name, id)
 	}
 	return nil
 }

@@ -45,9 +45,11 @@ func (c *Catalog) discardQuarantined(command *clusterpb.DiscardQuarantined) Effe
 	return Effect{RemovedStoreID: c.selectIfUnused(record.StoreId)}
 }
 
-// isProtectedFrom reports whether record has a quarantined copy that the move with id must leave in place.
-func isProtectedFrom(record *clusterpb.PartitionRecord, id uint64) bool {
-	return record.GetIncoming().GetIsQuarantined() && id <= record.Incoming.ProtectedThroughId
+// isProtectedFrom reports whether record has a quarantined copy that the creation or move with id must not delete.
+// From cluster version 5 on, only DiscardQuarantined and DropPartition delete one. Version 4 lacks the former.
+func (c *Catalog) isProtectedFrom(record *clusterpb.PartitionRecord, id uint64) bool {
+	return record.GetIncoming().GetIsQuarantined() &&
+		(c.GetClusterVersion() >= clusterpb.ClusterVersion5 || id <= record.Incoming.ProtectedThroughId)
 }
 
 // canBeComplete reports whether the store of record can hold every key of its partition, and so be its only copy.
