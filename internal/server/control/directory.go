@@ -8,7 +8,9 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
@@ -338,13 +340,14 @@ func (s *session) proposeUntilAnswered(entry *clusterpb.DirectoryEntry, owner *g
 		if _, err := s.getGroup(owner.id); err != nil {
 			return newUnrepeatable("group %d was removed", owner.id)
 		}
+		history := logprogress.GetHistory(s.recorder.GetProgress(owner.id)).Encode()
 		err := s.authorizeOperation(owner, entry.OperationId)
 		if err == nil && entry.State == clusterpb.DirectoryEntry_STATE_CREATING && !inspectRecords(s, (*ownership.Records).AreConfirmed) {
 			// Old records can repeat a creation whose partition another group owns by now.
 			err = bulkmoverpb.NewUnavailable("the directory is unconfirmed")
 		}
 		if err == nil {
-			err = owner.proposeCommand(s.ctx, command)
+			err = owner.proposeCommand(transport.AddExpectedHistory(s.ctx, history), command)
 		}
 		switch {
 		case err == nil:

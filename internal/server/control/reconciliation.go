@@ -10,6 +10,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
@@ -137,7 +138,7 @@ func (r *reconciliation) sendProposal(ctx context.Context, proposal ownership.Pr
 			"holder_group", target.id, "owner_group", cmp.Or(quarantine.Owner.GetId(), r.getEntry(quarantine.Partition).GetGroup()))
 	}
 	if proposal.Command.GetApplyDirectoryOwnership() == nil {
-		return target.proposeCommand(ctx, proposal.Command)
+		return target.proposeCommand(transport.AddExpectedHistory(ctx, proposal.ExpectedHistory), proposal.Command)
 	}
 	for {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)

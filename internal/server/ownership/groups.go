@@ -109,7 +109,7 @@ func (d *decision) getRank(claim Claim) int {
 func (d *decision) selectOwners(cluster []Claim) (owners []Claim, quarantines []Proposal) {
 	var candidates, losers []Claim
 	for _, claim := range cluster {
-		if d.isUndecided(claim) && d.isCopyObsolete(claim.GroupID, claim.Name, claim.OperationID) {
+		if d.isUndecided(claim) && (d.isCopyObsolete(claim.GroupID, claim.Name, claim.OperationID) || d.readSurvey(1).hasLaterMove(claim)) {
 			losers = append(losers, claim)
 		} else {
 			candidates = append(candidates, claim)

@@ -53,6 +53,10 @@ type Inventory struct {
 	IsChecked          bool
 	HighestOperationID uint64
 	SuspendedNames     []string
+	// IncomingMoveIDs has, by name, each move that has begun a copy here, and is not activated.
+	IncomingMoveIDs map[string]uint64
+	// OutgoingMoveIDs has each unfinished move out of the group, and each name's latest one.
+	OutgoingMoveIDs []uint64
 	// Claims is in order of name.
 	Claims []Claim
 }
@@ -62,6 +66,7 @@ func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 	inventory := &Inventory{
 		History: History{status.Incarnation, status.RestoreCount}, IsChecked: isChecked,
 		HighestOperationID: status.Inventory.GetHighestOperationId(), SuspendedNames: status.Inventory.GetSuspendedPartitions(),
+		IncomingMoveIDs: status.Inventory.GetIncomingMoveIds(), OutgoingMoveIDs: status.Inventory.GetOutgoingMoveIds(),
 	}
 	for name, owned := range status.Inventory.GetOwnedPartitions() {
 		inventory.Claims = append(inventory.Claims,
@@ -82,6 +87,23 @@ func (i *Inventory) hasClaim(claim Claim) bool {
 // Survey has the Inventory of each group that has answered, by ID. A move between two of its reads shows two owners as
 // well, so only the claims that are in two consecutive surveys are known to have held at the same time.
 type Survey map[uint64]*Inventory
+
+// hasLaterMove reports whether two other groups have a move of the name of claim that is later than its operation.
+// Neither of them claims the name between that move's commit and its activation.
+func (s Survey) hasLaterMove(claim Claim) bool {
+	for _, destination := range s {
+		moveID := destination.IncomingMoveIDs[claim.Name]
+		if moveID <= claim.OperationID {
+			continue
+		}
+		for sourceID, source := range s {
+			if sourceID != claim.GroupID && slices.Contains(source.OutgoingMoveIDs, moveID) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // RecordSurvey takes the answers to Actions.SurveyedGroupIDs.
 func (r *Round) RecordSurvey(survey Survey) { r.surveys = append(r.surveys, survey) }

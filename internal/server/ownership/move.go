@@ -97,7 +97,9 @@ func (d *decision) instructSource(outgoing *clusterpb.OutgoingMove) Actions {
 }
 
 func (d *decision) proposeSpec() error {
-	return d.proposeAll(newProposal(d.move.Move.SourceGroup, "put", "", NewPutMoveCommand(d.NewMoveSpec(d.move))))
+	proposal := newProposal(d.move.Move.SourceGroup, "put", "", NewPutMoveCommand(d.NewMoveSpec(d.move)))
+	proposal.ExpectedHistory = d.Groups.GetGroup(proposal.GroupID).History.Encode()
+	return d.proposeAll(proposal)
 }
 
 // proposeAbort is refused by a source that has neither the move nor its partition. Such a source can have lost a commit.

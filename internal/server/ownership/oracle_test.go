@@ -20,9 +20,7 @@ type oracle struct {
 	hasUnnoticedFault bool
 	// hasReusedID means that restored records can give an ID another meaning than a group does. It is such a fault.
 	hasReusedID bool
-	// hasRecoveredWithoutDirectory means that old records have completed a forced recovery.
-	hasRecoveredWithoutDirectory bool
-	violation                    string
+	violation   string
 }
 
 func newOracle() oracle {
@@ -36,17 +34,15 @@ func (s *simulation) reportViolation(format string, arguments ...any) {
 	}
 }
 
-// noteUnnoticedFaults takes an applied message. These are the limits that docs/recovery.md states.
+// noteUnnoticedFaults takes an applied message. It exempts the cases of known_issue_test.go.
 func (s *simulation) noteUnnoticedFaults(sent message) {
 	switch command := sent.command; {
 	case command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil:
-		// The request has outlived a restore, whose disks lack the operation's ID or its end.
+		// The request has outlived a restore of the control group, whose disks can lack the operation's ID.
 		s.hasReusedID = s.hasReusedID || sent.sentStep < int(s.control.startID)
-		s.hasUnnoticedFault = s.hasUnnoticedFault || s.hasReusedID || sent.sentStep < s.groups[sent.groupID].replacedAt
-	case command.GetApplyDirectoryOwnership() != nil && !command.GetApplyDirectoryOwnership().EndsOutgoingMoves:
-		s.hasRecoveredWithoutDirectory = true
-	case command.GetActivate() != nil && s.hasRecoveredWithoutDirectory:
-		s.hasUnnoticedFault = true // No group claims a partition between its commit and its activation.
+		s.hasUnnoticedFault = s.hasUnnoticedFault || s.hasReusedID
+	case command.GetActivate() != nil && sent.sentStep < s.groups[sent.senderID].replacedAt:
+		s.hasUnnoticedFault = s.hasUnnoticedFault || s.control.IsOld
 	}
 }
 
@@ -90,11 +86,13 @@ func (s *simulation) writeRecord(g *simulatedGroup, name string) {
 }
 
 // checkDeletion takes a store that sent has deleted, and whether the group owned it.
-func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned bool) {
+func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned, wasQuarantined bool) {
 	name, isRecovery := s.names[removed.lineage], sent.command.GetApplyDirectoryOwnership() != nil
 	// Version 4 cannot quarantine an incoming copy, or one that a second restore has brought back since the command was sent.
 	isUnprotected := isRecovery && s.clusterVersion == clusterpb.ClusterVersion4 && (!wasOwned || sent.evidenceStep < s.groups[sent.groupID].replacedAt)
 	switch {
+	case wasQuarantined && s.clusterVersion >= clusterpb.ClusterVersion5 && sent.command.GetDropPartition() == nil:
+		s.reportViolation("deleted copy: {%v} has deleted the quarantined copy of partition %q from group %d", sent.command, name, sent.groupID)
 	case isUnprotected:
 	case isRecovery && wasOwned && removed.lastWrite != removed.lineage:
 		s.reportViolation("deleted copy: a forced recovery has deleted partition %q from group %d", name, sent.groupID)
@@ -102,8 +100,8 @@ func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned 
 		s.lostAt[removed.lineage] = s.step // A restore of every disk can bring an earlier version back.
 	case !removed.isComplete, s.hasReusedID && sent.command.GetDropPartition() != nil:
 	case s.lostAt[removed.lineage] >= sent.evidenceStep: // The other copy was destroyed after the decision.
-	case sent.isFromMover && sent.command.GetReleaseSource() != nil: // The partition has been read back, or has moved on.
-	case sent.isFromMover && s.hasUnnoticedFault: // The source that aborts can serve an earlier partition of this name.
+	case sent.senderID != 0 && sent.command.GetReleaseSource() != nil: // The partition has been read back, or has moved on.
+	case sent.senderID != 0 && s.hasUnnoticedFault: // The source that aborts can serve an earlier partition of this name.
 	case !s.hasCompleteCopy(removed.lineage):
 		s.reportViolation("deleted copy: group %d has deleted the only copy of partition %q", sent.groupID, name)
 	}

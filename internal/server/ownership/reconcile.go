@@ -48,7 +48,9 @@ func (a Actions) IsEmpty() bool {
 type Proposal struct {
 	GroupID uint64
 	Command *clusterpb.Command
-	key     proposalKey
+	// ExpectedHistory, if not nil, makes the group refuse the command once its own history supersedes that.
+	ExpectedHistory *clusterpb.LogHistory
+	key             proposalKey
 }
 
 // proposalKey identifies a proposal within its round.

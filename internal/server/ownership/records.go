@@ -55,6 +55,11 @@ func (h History) Matches(stored *clusterpb.LogHistory) bool {
 	return stored.GetIncarnation() != 0 && h == History{stored.Incarnation, stored.RestoreCount}
 }
 
+// Supersedes reports whether a group in h has been rebuilt or restored since expected, which can be nil or unknown.
+func (h History) Supersedes(expected *clusterpb.LogHistory) bool {
+	return expected.GetIncarnation() != 0 && (h.Incarnation != expected.Incarnation || h.RestoreCount > expected.RestoreCount)
+}
+
 // Encode returns the stored form of h.
 func (h History) Encode() *clusterpb.LogHistory {
 	return &clusterpb.LogHistory{Incarnation: h.Incarnation, RestoreCount: h.RestoreCount}

@@ -116,7 +116,9 @@ func (s *simulation) stepRound(round *simulatedRound) bool {
 		requests.Read = nil
 	case len(requests.Proposals) > 0:
 		proposal := requests.Proposals[0]
-		round.RecordOutcome(proposal, s.sendMessage(message{groupID: proposal.GroupID, command: proposal.Command, evidenceStep: round.startStep}))
+		round.RecordOutcome(proposal, s.sendMessage(message{
+			groupID: proposal.GroupID, command: proposal.Command, expectedHistory: proposal.ExpectedHistory, evidenceStep: round.startStep,
+		}))
 		requests.Proposals = requests.Proposals[1:]
 	default:
 		if g := s.groups[requests.SurveyedGroupIDs[0]]; g.hasLeader() && !s.isLost() {
@@ -263,7 +265,9 @@ func (s *simulation) stepIntent(name string) {
 	}
 	propose := func(command *clusterpb.Command) error {
 		content := storeContent{lineage: s.lineages[entry], lastWrite: s.lineages[entry], isComplete: true}
-		return s.sendMessage(message{groupID: entry.Group, command: command, content: content, evidenceStep: s.step})
+		return s.sendMessage(message{
+			groupID: entry.Group, command: command, expectedHistory: c.groups[entry.Group].History.Encode(), content: content, evidenceStep: s.step,
+		})
 	}
 	if entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
 		creation := &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
@@ -309,12 +313,7 @@ func (s *simulation) requestOperation(name string) {
 		}
 	case !c.AreConfirmed():
 	case entry == nil:
-		created := &clusterpb.DirectoryEntry{
-			Name: name, Group: groupID, Epoch: 1, State: clusterpb.DirectoryEntry_STATE_CREATING, OperationId: c.allocateID(groupID),
-		}
-		c.Entries[name], s.lineages[created], s.givenUpAt[name] = created, s.step, s.step
-		s.names[s.step] = name
-		s.logStep("the operator creates {%v}", created)
+		s.requestCreation(name, groupID)
 	case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE || hasPendingAbort:
 	case s.drawEvent(eventDrop, 0.15):
 		dropped := proto.CloneOf(entry)
@@ -332,6 +331,16 @@ func (s *simulation) requestOperation(name string) {
 		c.storeChanges(Actions{Moves: []*clusterpb.MoveRecord{{Move: move, Revision: 1}}})
 		s.logStep("the operator starts {%v}", move)
 	}
+}
+
+func (s *simulation) requestCreation(name string, groupID uint64) {
+	c := &s.control
+	created := &clusterpb.DirectoryEntry{
+		Name: name, Group: groupID, Epoch: 1, State: clusterpb.DirectoryEntry_STATE_CREATING, OperationId: c.allocateID(groupID),
+	}
+	c.Entries[name], s.lineages[created], s.givenUpAt[name] = created, s.step, s.step
+	s.names[s.step] = name
+	s.logStep("the operator creates {%v}", created)
 }
 
 func (s *simulation) cancelMove(id uint64) {

@@ -52,7 +52,8 @@ type simulatedGroup struct {
 	// servedStores has the store of each name that the catalog lets the group serve.
 	servedStores map[string]uint64
 	// ownedStoreIDs also has the stores of suspended names.
-	ownedStoreIDs []uint64
+	ownedStoreIDs       []uint64
+	quarantinedStoreIDs []uint64
 }
 
 func (g *simulatedGroup) hasLeader() bool    { return !g.isDown && !g.needsAcceptance }
@@ -60,7 +61,12 @@ func (g *simulatedGroup) isRecovering() bool { return g.catalog.GetRestoreCount(
 
 func (g *simulatedGroup) updateServedStores() {
 	clear(g.servedStores)
-	g.ownedStoreIDs = nil
+	g.ownedStoreIDs, g.quarantinedStoreIDs = nil, nil
+	for _, name := range g.catalog.ListPartitions(catalog.Incoming) {
+		if record := g.catalog.GetPartition(name); record.Incoming.IsQuarantined {
+			g.quarantinedStoreIDs = append(g.quarantinedStoreIDs, record.StoreId)
+		}
+	}
 	for _, name := range g.catalog.ListPartitions(catalog.Serving, catalog.Frozen) {
 		owned, _ := g.catalog.ResolveRead(name)
 		if g.ownedStoreIDs = append(g.ownedStoreIDs, owned.StoreID); g.catalog.ConfirmRead(name, owned) == nil {
@@ -87,13 +93,15 @@ func (g *simulatedGroup) getStatus() *messagepb.GroupStatus {
 
 // message is a proposal in the network.
 type message struct {
-	groupID uint64
-	command *clusterpb.Command
+	groupID         uint64
+	command         *clusterpb.Command
+	expectedHistory *clusterpb.LogHistory
 	// content is what a creation or an Ingest puts in its store.
 	content storeContent
 	// evidenceStep is the step of the sender's earliest read for the command.
 	evidenceStep, sentStep int
-	isFromMover            bool
+	// senderID is the group of a mover, or 0 for the control group.
+	senderID uint64
 }
 
 var errUnanswered = errors.New("the request was not answered")
@@ -129,11 +137,12 @@ func (s *simulation) deliverLateMessage() {
 
 func (s *simulation) deliverMessage(sent message) error {
 	g, command := s.groups[sent.groupID], sent.command
-	if !g.hasLeader() || g.isRecovering() && catalog.IsMoveCommand(command) {
+	if !g.hasLeader() || g.isRecovering() && catalog.IsMoveCommand(command) ||
+		(History{g.incarnation, g.acceptedCount}).Supersedes(sent.expectedHistory) {
 		return errUnanswered
 	}
 	for {
-		ownedStoreIDs := g.ownedStoreIDs
+		ownedStoreIDs, quarantinedStoreIDs := g.ownedStoreIDs, g.quarantinedStoreIDs
 		g.index++
 		effect, err := g.catalog.Apply(g.index, command)
 		s.logStep("group %d applies {%v}: %v", g.id, command, err)
@@ -147,7 +156,8 @@ func (s *simulation) deliverMessage(sent message) error {
 		}
 		if removed, isRemoved := g.stores[effect.RemovedStoreID]; isRemoved {
 			delete(g.stores, effect.RemovedStoreID)
-			s.checkDeletion(removed, sent, slices.Contains(ownedStoreIDs, effect.RemovedStoreID))
+			s.checkDeletion(removed, sent, slices.Contains(ownedStoreIDs, effect.RemovedStoreID),
+				slices.Contains(quarantinedStoreIDs, effect.RemovedStoreID))
 		}
 		if command.GetApplyDirectoryOwnership() == nil || effect.StoreID == 0 {
 			return nil
@@ -180,7 +190,7 @@ func (s *simulation) stepMover(source *simulatedGroup, id uint64) {
 	sendTo := func(target *simulatedGroup, command *clusterpb.Command) error {
 		content := source.stores[move.StoreId]
 		content.copiedIndex = source.catalog.GetStore(move.StoreId).GetLastIndex()
-		return s.sendMessage(message{groupID: target.id, command: command, content: content, evidenceStep: s.step, isFromMover: true})
+		return s.sendMessage(message{groupID: target.id, command: command, content: content, evidenceStep: s.step, senderID: source.id})
 	}
 	held := destination.catalog.GetPartition(move.Spec.Partition)
 	switch {

@@ -110,6 +110,9 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 	if err := r.CheckNoForcedRecovery(); err != nil && catalog.IsMoveCommand(command) {
 		return move.Result{}, err
 	}
+	if err := r.checkExpectedHistory(ctx); err != nil {
+		return move.Result{}, err
+	}
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_CreatePartition:
 		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
