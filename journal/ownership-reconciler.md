@@ -20,8 +20,8 @@ its moved half. Each election made every group list its partitions. The fourth d
 
 A first guess was that the code would shrink from 800 lines to 400. It grew by about 850: the rules kept their size, and the round, the claims and their index are new.
 
-A quarantine frees no space, which the deletion did. `partition discard-copy` is therefore new. Refusing a creation or a move while its name is in quarantine would protect the
-copy for good, but the documented procedure after a restore creates the name again.
+A quarantine frees no space, which the deletion did. `partition discard-copy` is therefore new. At first a later creation or move of the name replaced the
+copy, because the documented procedure after a restore creates the name again. That procedure drops the name first, so version 5 now refuses both; see below.
 
 ## What the simulation found
 
@@ -33,7 +33,7 @@ copy for good, but the documented procedure after a restore creates the name aga
 | About 70,000 | A source was rebuilt between the read that showed its redirect and the abort. It accepted the abort, so a completed move was recorded as aborted. | Every abort requires the move or the partition at the source. That made the read unnecessary. |
 | About 100,000 | A destination was rebuilt after its revocation, and then activated the move. The directory kept the source. One step earlier, the source reverts its commit and both serve. | A destination in a new history must accept the revocation again. If the move has completed, the record follows. |
 
-The other failures were not fixed. They became the limits in docs/recovery.md, under which the checks require only one owner after healing:
+The other failures were not fixed. They became the limits of that time, under which the checks require only one owner after healing:
 
 - A late `CreatePartition`, `PutMove` or `DropPartition` reaches disks that have forgotten its end. This was the commonest: about one seed in 500. A command would have to name the
   history of both ends, which the rebuild of the control group needs as well.
@@ -46,6 +46,38 @@ restore. In 213092 and 262499 a backup from an abandoned history is restored, an
 the exact prepared attempt in `Activate` would end 101382, and was not tried.
 
 One mutation survived: an `ApplyDirectoryOwnership` that covers no operation. The quarantines before it already do that work, so it was dropped from the list.
+
+## Limits that were closed later
+
+The release of cluster version 4 has the code of all three. Each fix was removed once, to see its test fail.
+
+| Fault | Invariant | Without it |
+| --- | --- | --- |
+| A late creation, drop or `PutMove` reaches a restored or rebuilt group | The request names the group's history, and the leader refuses it in a later one | 2 of 3,000 seeds fail |
+| Old records complete a recovery between a commit and its activation | A restored claim loses if two other groups have a later move of its name | A scripted run has two owners. None of 12,000 seeds reaches it. |
+| A creation or a move deletes a quarantined copy | At version 5 only `DiscardQuarantined` and a drop delete one | 32 of 3,000 seeds fail |
+
+- The history is a header of the call. A field of the command would be logged, and so would wait for the cluster version. The leader's check is enough, because a
+  replica adopts a history only by being opened again. Other commands name none: a stale record of the history must not hold back a quarantine.
+- Inventories already listed the incoming and the outgoing moves, so no prepared copies had to be added. An incoming copy alone is no evidence: the restored group can be
+  its source, and have the only complete copy.
+- The refusal also aborts an open move into a restored group that has an earlier copy of the same partition. A move learns of it only at `BeginIncoming`, so `move start` succeeds and the move
+  then aborts with the reason. The rebalancer does not avoid such a destination.
+
+## Limits that stay open
+
+Each has a test in `ownership/known_issue_test.go`. The release of version 4 has them too, by reading its code; the tests were not run against it.
+
+| Fault | A fix would be |
+| --- | --- |
+| A command of the control group arrives after that group's restore | Each data group logs the control group's start ID before its report counts, and refuses the commands of another start. That is a new command and a stored field. |
+| An `Activate` arrives after its source's restore, under old records | The recovery first revokes every incoming move of a name that it keeps, as current records do. |
+| The same under current records, if the destination is restored too and has prepared a later attempt | `Activate` names the source's history, and the destination compares it with that of the prepared attempt. Exact attempts alone do not suffice, because a restored log repeats indexes. |
+| A control backup from an abandoned history reuses IDs | The same logged start ID: records that do not descend from it count as old. |
+| At version 4 a creation or a move deletes a quarantined copy, and so can a late `ApplyDirectoryOwnership` | The catalog must give the results of that release. The control group could refuse the request, but `partition discard-copy` needs version 5. |
+
+The checks still exempt the common forms of these. Of 300,000 seeds, 2 now fail instead of 6: 101382 and 268858, both by the late `Activate` under current records.
+The fixes change the draws of other seeds, so the four that now pass prove nothing by themselves.
 
 ## Not built
 

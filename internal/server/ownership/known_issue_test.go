@@ -3,6 +3,7 @@ package ownership
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -74,6 +75,16 @@ func TestKnownIssueCreationDeletesAQuarantinedCopyAtClusterVersion4(t *testing.T
 	var violation error
 	if s.groups[1].catalog.GetStore(1) == nil {
 		violation = errors.New("creation 2 has deleted the quarantined store 1")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// The seed restores both groups of a move. It shows that only while the simulation's draws stay the same.
+func TestKnownIssueLateActivationOfAnEarlierAttemptGivesTwoOwners(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if found := newSimulation(101382, Reconcile).runSteps(); strings.Contains(found, "two owners") {
+		violation = errors.New(found)
 	}
 	knownissue.ExpectFailure(t, violation)
 }
