@@ -54,3 +54,16 @@ The first five were found by the simulation in `fairshare`, whose cores have one
 | The client counts attempts when they end, and forgets after 250 ms | Its refused calls returned together | It counts at the start, and forgets after 1 s |
 | Calls are unary until the stream is open | A new client could send thousands, each many times as costly | After 8, they wait up to 100 ms for the stream |
 
+## Results
+
+`bench overload --profile reference` on a quiet machine of 32 cores, one run each, over the first 8 s of five times the capacity. This build had only the first four changes of the table
+above and the seventh. No request of a neighbor failed.
+
+| Overload | Neighbors' read p99, ms | Write p99, ms | The overloaded partition's goodput |
+| --- | --- | --- | --- |
+| `gets` | 5.5 to 126 | 5.8 to 101 | 28% |
+| `scans` | 5.6 to 72 | 6.1 to 41 | 41% |
+| `writes` | 5.4 to 80 | 5.9 to 71 | 32% |
+| `import`, five at once | 5.7 to 10.8 | 6.1 to 11.5 | Overstated: it counts buffered input |
+| `graph` | 5.9 to 62 | 6.5 to 62 | 6% |
+| `graph`, from a cutover | 5.6 to 159 | 6.1 to 135 | 4% |
