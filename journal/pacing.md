@@ -1,6 +1,6 @@
 # Pacing bulk work
 
-[The third controller](#the-third-controller-pauses-and-capacity) is the present one, with [a limit on slow requests](bug-move-exceeds-latency-limit.md) added. The sections before it describe the two that it replaced.
+[Device limits and one guard](#device-limits-and-one-guard) is the present design. The sections before it describe the controllers that it replaced.
 
 ## Problem
 
@@ -355,3 +355,60 @@ With eight moves, a leader refused reads for seconds while the next comparison w
 overloaded source. So a jump of latency now only advances the next pause, and a comparison may halve the limit. My first version (b80fe12) allowed that for any one comparison. A saturated source had
 consecutive ratios of 9.05, 1.77, 0.46, 0.63, 4.16, 0.46 and 6.84, which would have worn its limit down, so a high error now counts fully only when it repeats.
 `TestRateFallsWithinSecondsOnceBulkWorkFailsRequests` covers it in the model; [move-rate-runs.md](move-rate-runs.md) has the real runs.
+
+## Device limits and one guard
+
+Five mechanisms set one rate for all devices. A move ramped for 8 s, reached 130 MB/s of a 262 MB/s disk, and yielded to stalls that it had not caused.
+A prototype that was told the rates reached 226 MB/s, so the problem was to measure them, the link's above all. [The architecture](../docs/architecture.md#pacing) describes the result.
+
+The roofline of one move on `reference` is about 255 MB/s, or 236 for 3 GB with 0.9 s of start and cutover. Links bound `slow` at 125 and `fast` at 1,250.
+
+### Options
+
+| Option | Outcome |
+| --- | --- |
+| Calibrate at the node's start | Not built: it writes on every start, and cannot measure the link |
+| Time one block's packets | Not built: a block lasts 0.4 ms, and timers err by 0.1 ms or more |
+| The link's capacity as bytes over the elapsed time plus the growth of the one-way delay | Kept. On a quiet host it gave limits of 291-294 for 312 MB/s of egress, and 101-124 for 125 |
+| An integral controller on slow requests alone | Not built: it cannot tell a host's stalls from harm |
+| Revert a reduction only if a pause raises the baseline's p99 by 15% | In the model, stalls that begin with the move left 207 and 201 of 250 MB/s |
+| Revert it after any slow pause, and drop the older baseline | Kept: 230 to 247 MB/s. With 2% of a pause as slow, the end of a stall caused by bulk work passed as another cause (ratio 3.3); it is 15% |
+| Any recurring stall measures a disk | Failed with steal time: limits of 14 MB/s for reads and 81 for writes. The stalls must now explain the shortfall |
+| 92% of the link | Not kept: in the model, a constant extra delay then cost 11% |
+
+### Runs
+
+One 32-core machine, files in memory. The parts of the design were not measured one by one. Ratios are the destination's worst.
+[performance.md](../docs/performance.md#a-move-on-one-machine) has the runs of a6e5302 and 01510ec, except one of 3 GB at 196 MB/s with 11% steal time, whose source failed requests in its baseline.
+
+| Case, on a quiet host | Setting | MB/s | Ratio |
+| --- | --- | --- | --- |
+| `reference`, 3 GB | The first version, with link blocks of 0.5 ms and 1.5 ms of credit | 216 | 1.61 |
+| Four shared moves of 900 MB | The same | 91-95 | 1.71 |
+| `slow`, 1 GB | The same | 53 | **2.02** |
+| `fast`, 4 GB; 3 GB | The same | 432; 489 | **3.32; 3.92** |
+| `fast`, 3 GB, no guard | Receives capped at 600; at 950 | 476; 705 | 1.40; **3.34** |
+| | At 950, with a quarter of the block and half of the credit | 724 | **2.07** |
+| `slow`, 700 MB, no guard | Receives capped at 80 | 62 | 1.55 |
+| | At 108, with half of the block and 60% of the credit; with a window factor of 1.1 instead | 83; 81 | 1.99; **2.07** |
+| | No cap | 76 | Its baseline was spoiled |
+
+The smaller link blocks and credit were kept. Ten more runs of such settings, with up to 33% steal time and baselines of up to 7 s, gave 219-677 MB/s on `fast` and 55-74 on `slow`, and no usable ratio.
+
+### What remains
+
+- Within 2x, these machines allow a staging rate of about 900 MB/s on `fast` and 108 on `slow`: 72 and 86% of the link. The link's limit is 95%, so the guard must find the rest.
+  Its search overshoots, it needs 1 to 3 s to attribute the harm, and it then halves the rate. One such second sets the p99 of a short move. Next: end the search at the first slow window, and lower the link's share.
+- No limit follows the CPU time of receiving; only scans have slots.
+- Under real steal time the guard cut shared moves to a quarter and recovered over 25 s, which the model had not predicted. It now pauses more often after a reduction; that is unmeasured.
+- The source's read ratio of 2.24 in the first reference run was not traced.
+
+### The third controller's last figures
+
+| Case | Commit | MB/s | Destination ratio | Source ratio | Write gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| 3 GB | 381b4d9 | 128, 120, 98, 113, 115 | 1.56, 1.59, 1.29, 1.42, 1.25 | 1.36, 1.29, 1.10, 1.25, 1.04 | 45, 41, 55, 66, 65 |
+| 2 GB, with a fivefold jump of traffic | 531bfaf | 96, 98, 80 | 1.20, 1.39, 1.41 | 1.08, 1.32, 1.16 | 44, 47, 53 |
+| 1 GB on `slow` | a430dd1 | 37, 34, 35 | 1.84, 1.65, 1.75 | 1.24, 0.84, 1.34 | 115, 131, 121 |
+| Eight moves of 300 MB among four groups, at half the traffic; the worst | a430dd1 | 18, 18, 10 | **2.26, 2.22**, 1.68 | **2.24, 2.32**, 1.66 | 66, 54, 70 |
+| 300 MB of `graph`, `--source-load 1.2` | d9392d6 | 22, 22, 20 | **5.27, 6.73, 3.35** | For writes: **over 1% failed, 3.56, 2.72** | 137, 211, 190 |

@@ -298,3 +298,14 @@ This is a model-labelled review, by a model that wrote none of them.
 | `TestWriteAppliesAfterADeletionAboveADamagedBlock`, `TestRecoveryFromALostMajority` | As strict. Each now ensures the state that it had assumed. |
 | `TestFullFollowerDeletesADroppedPartition` | Stricter: the store must also stay deleted for 2.5 s. |
 | `TestMovesAreASeparateAddition`, and the example's tests that give a log an identity | As strict, except for the one permitted package. |
+
+## Device limits and one guard
+
+All closed-loop tests of `pacing` keep their limits, workloads and seeds.
+
+| Test | Change |
+| --- | --- |
+| `TestTwoSlowSyncsPauseBulkWritesOnlyUnderTraffic`, `TestSlowSyncsPauseBulkWritesForABoundedShareOfTheTime` | Deleted with the backoff that they tested. Nothing reacts within two syncs now. |
+| `TestCapacityIsMeasuredOnlyFromAStandingQueue` | Replaced by the tests of `capacity_test.go`, which cover the new estimator. |
+| `TestFollowerPausesByTheLeadersClockUntilThatIsSilent`, `TestLowGroupLimitShortensTheWrites` | The budget gets hints for its devices, which would otherwise be below the leader's limit. The first expects that rate once the leader is silent. |
+| `TestQueueWithAnotherCauseCostsAtMostATenthOfTheCapacity` | It shared one random stream in map order, and failed for jitter. The estimator was fixed; each case now has its own stream, with 30 seeds instead of 10. |
