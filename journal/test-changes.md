@@ -309,3 +309,9 @@ All closed-loop tests of `pacing` keep their limits, workloads and seeds.
 | `TestCapacityIsMeasuredOnlyFromAStandingQueue` | Replaced by the tests of `capacity_test.go`, which cover the new estimator. |
 | `TestFollowerPausesByTheLeadersClockUntilThatIsSilent`, `TestLowGroupLimitShortensTheWrites` | The budget gets hints for its devices, which would otherwise be below the leader's limit. The first expects that rate once the leader is silent. |
 | `TestQueueWithAnotherCauseCostsAtMostATenthOfTheCapacity` | It shared one random stream in map order, and failed for jitter. The estimator was fixed; each case now has its own stream, with 30 seeds instead of 10. |
+
+## The warm cache after a cutover
+
+`TestTheNextLeaderOfAPartitionHasAWarmCache/cutover` failed in about one of seven runs. Added log lines showed that the warming had loaded its 2.8 MB before the
+cutover. The test reads a counter of the whole node, and the read-back's new scan of the records added its misses whenever the two overlapped. The test now waits for the read-back,
+as its cold measurement already did. Its limit is unchanged, and warming still ends at the cutover.

@@ -39,6 +39,8 @@ func TestTheNextLeaderOfAPartitionHasAWarmCache(t *testing.T) {
 	for name, changeLeader := range map[string]func(c *testCluster, partition string) (group uint64){
 		"cutover": func(c *testCluster, partition string) uint64 {
 			c.runMove(partition, sourceGroup)
+			// The read-back counts as misses of the node too. It caches no block, as coldMissCount shows.
+			c.waitForCleanUp(destinationGroup, 0)
 			return sourceGroup
 		},
 		"leader transfer": func(c *testCluster, _ string) uint64 {
