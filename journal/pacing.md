@@ -412,3 +412,15 @@ The smaller link blocks and credit were kept. Ten more runs of such settings, wi
 | 1 GB on `slow` | a430dd1 | 37, 34, 35 | 1.84, 1.65, 1.75 | 1.24, 0.84, 1.34 | 115, 131, 121 |
 | Eight moves of 300 MB among four groups, at half the traffic; the worst | a430dd1 | 18, 18, 10 | **2.26, 2.22**, 1.68 | **2.24, 2.32**, 1.66 | 66, 54, 70 |
 | 300 MB of `graph`, `--source-load 1.2` | d9392d6 | 22, 22, 20 | **5.27, 6.73, 3.35** | For writes: **over 1% failed, 3.56, 2.72** | 137, 211, 190 |
+
+## Stalls near 1% of the requests
+
+`TestRateYieldsToRareStalls` failed in 3 of 48 runs, because the order of its goroutines varies. A trace showed the guard holding 77 MB/s for a minute, with about 1% of the requests slow.
+A baseline of 80 windows can never make stalls of that frequency significant, so no second reduction came. Now a reduction that has made the stalls rarer counts as their attribution,
+and the guard then reduces again above 0.6%. All of 192 runs passed, with a worst ratio of 1.19. The change came after the measured moves, and only the model has run it.
+
+| Tried first, in the same test | Result |
+| --- | --- |
+| Counting a pause as slow only above 50%, or keeping slow pauses out of the baseline | Still 3 to 4 of 96 failed |
+| A recovery time of 24 s; thresholds of 0.6% or 0.5% for all stalls | At least 4 of 96 failed |
+| Reductions to 35% instead of 50% | About 90 of 96 failed: the limit landed on 78 MB/s, which exposed the cause |

@@ -11,6 +11,8 @@ const (
 	// The p99 is within slowRatio while at most 1% of the requests are slow. The limit may fall above maxSlowShare,
 	// and aims at targetSlowShare. A window is slow above slowWindowShare.
 	maxSlowShare, targetSlowShare, slowWindowShare = 0.0075, 0.005, 0.02
+	// maxAttributedSlowShare replaces maxSlowShare for stalls that an earlier reduction has made rarer.
+	maxAttributedSlowShare = 0.006
 	// A pause is slow above slowPauseShare. Fewer slow requests can be the end of a stall that bulk work has caused.
 	slowPauseShare = 0.15
 	// Harm is continuous after this many slow windows in a row. Fewer count as one stall.
@@ -167,15 +169,22 @@ func (g *signalGuard) raiseLimit(duration time.Duration, requests *histogram.His
 func (g *signalGuard) judgeStalls(tick int64) {
 	observed := g.evidence
 	bulkShare := observed.windowCount / (observed.windowCount + float64(len(g.baseline.windows)))
-	if math.Round(observed.stallCount) < minStallCount || observed.getSlowShare() <= maxSlowShare ||
-		math.Pow(bulkShare, observed.stallCount) > maxChance {
+	if math.Round(observed.stallCount) < minStallCount {
 		return
 	}
-	if g.trialLimit == 0 {
+	isSignificant := observed.getSlowShare() > maxSlowShare && math.Pow(bulkShare, observed.stallCount) <= maxChance
+	usageRatio := observed.getMeanUsage() / g.trialEvidence.getMeanUsage()
+	isTrialReduced := g.trialLimit != 0 && usageRatio < (1+minReduction)/2
+	// Whether the share is nearer to one that is proportional to the rate than to its old value.
+	hasTrialHelped := observed.getSlowShare() <= math.Sqrt(usageRatio)*g.trialEvidence.getSlowShare()
+	switch {
+	case isTrialReduced && hasTrialHelped && observed.getSlowShare() > maxAttributedSlowShare:
+		// The trial has attributed the stalls. The baseline is too short for that once they are near 1% of the requests.
+	case !isSignificant:
+		return
+	case g.trialLimit == 0:
 		g.trialLimit, g.trialEvidence = g.limit, observed
-	} else if usageRatio := observed.getMeanUsage() / g.trialEvidence.getMeanUsage(); usageRatio < (1+minReduction)/2 &&
-		observed.getSlowShare() > math.Sqrt(usageRatio)*g.trialEvidence.getSlowShare() {
-		// The share is nearer to its old value than to one that is proportional to the rate.
+	case isTrialReduced && !hasTrialHelped:
 		g.acceptOtherCause(tick, g.evidence.slowestWindow)
 		return
 	}
