@@ -315,3 +315,10 @@ All closed-loop tests of `pacing` keep their limits, workloads and seeds.
 `TestTheNextLeaderOfAPartitionHasAWarmCache/cutover` failed in about one of seven runs. Added log lines showed that the warming had loaded its 2.8 MB before the
 cutover. The test reads a counter of the whole node, and the read-back's new scan of the records added its misses whenever the two overlapped. The test now waits for the read-back,
 as its cold measurement already did. Its limit is unchanged, and warming still ends at the cutover.
+
+## Staged files of an isolated follower
+
+`TestMissingAndCorruptStagedFilesAreFetchedAgain` isolates a destination follower from its group, and waits until it has staged six more files. It timed out once with four.
+Since [chunks are forwarded](transfer-routing.md), that follower waits 3 s for an unreachable forwarder before it downloads from the exporter. The mover can exclude a straggler after 2 s, and the
+exclusion lasts until the replica has applied what the others had, which an isolated one cannot. This cause was derived from the code: 18 further runs did not reproduce the failure.
+The test now starts its nodes with `--direct-moves`, so every file comes from the source, as it did before. Its damage, assertions and timeouts are unchanged.

@@ -189,7 +189,9 @@ func TestMissingAndCorruptStagedFilesAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t)
+			// With forwarding, the isolated follower would wait 3 s for an unreachable forwarder. The mover can exclude it as
+			// a straggler after 2 s, and then sends it no file until the isolation ends.
+			c := startCluster(t, "--direct-moves")
 			model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident",
 				destinationGroup, partitionBytes/6)
 			stopTraffic, stopResidentTraffic := c.startTraffic(model), c.startTraffic(resident)
