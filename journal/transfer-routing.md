@@ -108,3 +108,8 @@ Not built: small first chunks, which would start the links about 0.1 s sooner (c
 
 No change was timed by itself on a quiet machine, and the change workers were not timed at all. Together with the new [pacing](pacing.md), such a machine gave 216 MB/s for 3 GB on `reference`, 91 to 95 for each
 shared move, and a staging rate of 960 on `fast`. There, 0.5 to 0.8 s still passed before the first byte was reported. That time was not traced.
+
+## Open: a follower that is cut off from its group
+
+`TestMissingAndCorruptStagedFilesAreFetchedAgain` once timed out in its set-up on an overloaded machine: the cut-off follower staged four files, not six. It did not recur in 84 runs.
+The likely cause, from reading the code, is that the follower waited for an unreachable forwarder, and was excluded as a straggler until it had applied an index that it cannot learn.
