@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/client"
+	"github.com/porchester-graph/bulkmover/internal/recordfile"
 )
 
 const (
@@ -91,7 +92,7 @@ func exportRecords(ctx context.Context, records iter.Seq2[*bulkmoverpb.Record, e
 			go func() {
 				lines := make([]byte, 0, blockBytes*4/3+48*len(block))
 				for _, record := range block {
-					lines = appendRecordLine(lines, record.Key, record.Value)
+					lines = recordfile.AppendRecordLine(lines, record.Key, record.Value)
 				}
 				encoded <- lines
 			}()

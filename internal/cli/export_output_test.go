@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/porchester-graph/bulkmover/internal/recordfile"
 )
 
 // prefixCheckingWriter counts the writes after which its content ends with a valid line.
@@ -29,8 +31,8 @@ func (w *prefixCheckingWriter) Write(data []byte) (int, error) {
 func TestExportIsValidOnlyAfterItsLastWrite(t *testing.T) {
 	// The first record ends at each offset around the limit of one write.
 	for valueBytes := maxAtomicWriteBytes - 40; valueBytes < maxAtomicWriteBytes+2; valueBytes++ {
-		block := appendRecordLine(nil, []byte("a"), bytes.Repeat([]byte("}"), valueBytes))
-		block = appendRecordLine(block, []byte("b"), nil)
+		block := recordfile.AppendRecordLine(nil, []byte("a"), bytes.Repeat([]byte("}"), valueBytes))
+		block = recordfile.AppendRecordLine(block, []byte("b"), nil)
 		written := &prefixCheckingWriter{}
 		output := &exportOutput{output: written}
 		for range 2 {
@@ -63,7 +65,7 @@ func (f limitedFile) Write(data []byte) (int, error) {
 }
 
 func TestExportThatFillsItsDiskEndsWithAnInvalidLine(t *testing.T) {
-	line := appendRecordLine(nil, []byte("key"), []byte("value"))
+	line := recordfile.AppendRecordLine(nil, []byte("key"), []byte("value"))
 	for limitBytes := 1; limitBytes < 2*len(line)-1; limitBytes++ {
 		file, err := os.Create(filepath.Join(t.TempDir(), "export"))
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/recordfile"
 )
 
 // importIntoMap imports input through a writer that delays earlier batches more than later ones.
@@ -42,7 +43,7 @@ func importIntoMap(t *testing.T, input io.Reader) (map[string]string, error) {
 func generateRecordLines(recordCount, valueBytes int) string {
 	var lines []byte
 	for index := range recordCount {
-		lines = appendRecordLine(lines, fmt.Appendf(nil, "key%08d", index), fmt.Appendf(nil, "%0*d", valueBytes, index))
+		lines = recordfile.AppendRecordLine(lines, fmt.Appendf(nil, "key%08d", index), fmt.Appendf(nil, "%0*d", valueBytes, index))
 	}
 	return string(lines)
 }
@@ -82,7 +83,7 @@ func TestImportKeepsLastDuplicate(t *testing.T) {
 			key = fmt.Sprint(max(index-random.IntN(1500), 0))
 		}
 		expected[key] = value
-		input = appendRecordLine(input, []byte(key), []byte(value))
+		input = recordfile.AppendRecordLine(input, []byte(key), []byte(value))
 	}
 	if records, err := importIntoMap(t, bytes.NewReader(input)); err != nil || !maps.Equal(records, expected) {
 		t.Fatalf("import gave %d records and error %v; expected the last value of each of %d keys",
@@ -107,7 +108,7 @@ func (endlessLine) Read(buffer []byte) (int, error) { return len(buffer), nil }
 
 func TestImportRejectsOversizedInput(t *testing.T) {
 	prefix := generateRecordLines(2, 1)
-	oversizedValue := appendRecordLine(nil, []byte("a"), bytes.Repeat([]byte("v"), bulkmoverpb.MaxValueBytes+1))
+	oversizedValue := recordfile.AppendRecordLine(nil, []byte("a"), bytes.Repeat([]byte("v"), bulkmoverpb.MaxValueBytes+1))
 	for cause, rest := range map[string]io.Reader{
 		"line is longer than":     endlessLine{},
 		"value is 16777217 bytes": bytes.NewReader(oversizedValue),
@@ -122,7 +123,7 @@ func TestImportRejectsOversizedInput(t *testing.T) {
 func TestImportAcceptsExportOfLargestRecord(t *testing.T) {
 	key, value := make([]byte, bulkmoverpb.MaxKeyBytes), make([]byte, bulkmoverpb.MaxValueBytes)
 	records, err := importIntoMap(t,
-		bytes.NewReader(appendRecordLine([]byte(generateRecordLines(100, 1000)), key, value)))
+		bytes.NewReader(recordfile.AppendRecordLine([]byte(generateRecordLines(100, 1000)), key, value)))
 	if err != nil || records[string(key)] != string(value) {
 		t.Fatalf("import gave a value of %d bytes and error %v, expected %d bytes",
 			len(records[string(key)]), err, len(value))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
+	"github.com/porchester-graph/bulkmover/internal/recordfile"
 )
 
 // argumentEncoding is the --base64 flag: how keys and values are spelled on the command line.
@@ -106,7 +107,7 @@ The exit code is 1 if the key does not exist.`,
 		case !found:
 			return fmt.Errorf("key %q not found in partition %q", key, in.arguments[0])
 		case in.json:
-			value = appendRecordLine(nil, key, value)
+			value = recordfile.AppendRecordLine(nil, key, value)
 		case isRaw:
 		case getTerminalWidth(in.stdout) > 0:
 			value = []byte(textformat.EscapeText(string(value)) + "\n")
@@ -188,7 +189,7 @@ func (in *invocation) printRecords(records iter.Seq2[*bulkmoverpb.Record, error]
 			return err
 		}
 		if in.json {
-			line = appendRecordLine(line[:0], record.Key, record.Value)
+			line = recordfile.AppendRecordLine(line[:0], record.Key, record.Value)
 		} else {
 			line = fmt.Appendf(line[:0], "%s\t%s\n",
 				textformat.EscapeText(string(record.Key)), textformat.EscapeText(string(record.Value)))

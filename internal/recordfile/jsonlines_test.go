@@ -1,4 +1,4 @@
-package cli
+package recordfile
 
 import (
 	"bytes"
@@ -45,9 +45,9 @@ var invalidRecordLines = []struct{ line, cause string }{
 }
 
 func TestDecodeLineAcceptsValidRecords(t *testing.T) {
-	var decoder lineDecoder
+	var decoder LineDecoder
 	for _, test := range validRecordLines {
-		record, err := decoder.decodeLine([]byte(test.line))
+		record, err := decoder.DecodeLine([]byte(test.line))
 		if err != nil || string(record.GetKey()) != test.key || string(record.GetValue()) != test.value {
 			t.Errorf("line %q gave %v, %v; expected key %q and value %q", test.line, record, err, test.key, test.value)
 		}
@@ -55,9 +55,9 @@ func TestDecodeLineAcceptsValidRecords(t *testing.T) {
 }
 
 func TestDecodeLineNamesCause(t *testing.T) {
-	var decoder lineDecoder
+	var decoder LineDecoder
 	for _, test := range invalidRecordLines {
-		if _, err := decoder.decodeLine([]byte(test.line)); err == nil || !strings.Contains(err.Error(), test.cause) {
+		if _, err := decoder.DecodeLine([]byte(test.line)); err == nil || !strings.Contains(err.Error(), test.cause) {
 			t.Errorf("line %q gave error %v, expected %q", test.line, err, test.cause)
 		}
 	}
@@ -72,7 +72,7 @@ func FuzzDecodeLine(f *testing.F) {
 		f.Add([]byte(test.line))
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
-		record, err := new(lineDecoder).decodeLine(line)
+		record, err := new(LineDecoder).DecodeLine(line)
 		if err != nil || record == nil {
 			return
 		}
@@ -98,8 +98,8 @@ func FuzzRecordRoundTrip(f *testing.F) {
 		if bulkmoverpb.ValidateRecord(key, value) != nil {
 			t.Skip("the record is outside the limits")
 		}
-		line := appendRecordLine(nil, key, value)
-		record, err := new(lineDecoder).decodeLine(line)
+		line := AppendRecordLine(nil, key, value)
+		record, err := new(LineDecoder).DecodeLine(line)
 		if err != nil || !bytes.Equal(record.Key, key) || !bytes.Equal(record.Value, value) ||
 			bytes.Count(line, []byte("\n")) != 1 {
 			t.Fatalf("record %q, %q was encoded as %q and decoded as %v, %v", key, value, line, record, err)

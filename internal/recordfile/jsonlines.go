@@ -1,4 +1,4 @@
-package cli
+package recordfile
 
 import (
 	"bytes"
@@ -9,7 +9,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
@@ -19,8 +18,8 @@ const maxLineBytes = 6*(bulkmoverpb.MaxKeyBytes+bulkmoverpb.MaxValueBytes) + 102
 
 var byteOrderMark = []byte("\uFEFF")
 
-// appendRecordLine appends a record as one line of JSON.
-func appendRecordLine(line, key, value []byte) []byte {
+// AppendRecordLine appends a record as one line of JSON.
+func AppendRecordLine(line, key, value []byte) []byte {
 	line = appendRecordField(append(line, '{'), "key", key)
 	line = appendRecordField(append(line, ','), "value", value)
 	return append(line, '}', '\n')
@@ -36,9 +35,9 @@ func appendRecordField(line []byte, name string, data []byte) []byte {
 	return append(line, '"')
 }
 
-// lineDecoder decodes JSON Lines records. Unlike encoding/json, jsontext rejects invalid UTF-8 and
+// LineDecoder decodes JSON Lines records. Unlike encoding/json, jsontext rejects invalid UTF-8 and
 // unpaired surrogates instead of replacing them.
-type lineDecoder struct {
+type LineDecoder struct {
 	input   bytes.Buffer
 	decoder jsontext.Decoder
 	// decoded backs the keys and values returned so far. It only grows, so they stay valid.
@@ -52,16 +51,30 @@ type recordField struct {
 	data []byte
 }
 
-// decodeLine returns the record on line, or nil if line is blank.
-func (d *lineDecoder) decodeLine(line []byte) (*bulkmoverpb.Mutation, error) {
+// NewLineDecoder returns a decoder with room for capacity bytes of keys and values.
+func NewLineDecoder(capacity int) *LineDecoder {
+	return &LineDecoder{decoded: make([]byte, 0, capacity)}
+}
+
+// DecodeLine returns the record on line, or nil if line is blank.
+func (d *LineDecoder) DecodeLine(line []byte) (*bulkmoverpb.Mutation, error) {
+	key, value, err := d.decodeRecord(line)
+	if key == nil {
+		return nil, err
+	}
+	return &bulkmoverpb.Mutation{Key: key, Value: value}, nil
+}
+
+// decodeRecord returns a nil key if line is blank or invalid.
+func (d *LineDecoder) decodeRecord(line []byte) (_, _ []byte, _ error) {
 	// Concatenated files can have a byte order mark on any line.
 	line = bytes.TrimPrefix(line, byteOrderMark)
 	content := bytes.Trim(line, " \t\r\n")
 	if len(content) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if content[0] != '{' {
-		return nil, newNotObjectError(content)
+		return nil, nil, newNotObjectError(content)
 	}
 	d.input = *bytes.NewBuffer(line)
 	d.decoder.Reset(&d.input, jsontext.AllowDuplicateNames(true)) // decodeMember rejects them
@@ -74,24 +87,24 @@ func (d *lineDecoder) decodeLine(line []byte) (*bulkmoverpb.Mutation, error) {
 		_, err = d.decoder.ReadToken()
 	}
 	if err != nil {
-		return nil, describeSyntaxError(err)
+		return nil, nil, describeSyntaxError(err)
 	}
 	switch rest := bytes.Trim(line[d.decoder.InputOffset():], " \t\r\n"); {
 	case len(rest) > 0:
-		return nil, fmt.Errorf(
+		return nil, nil, fmt.Errorf(
 			"unexpected %.20q after the record; each line holds one JSON object and ends with LF or CRLF", rest)
 	case key.name == "":
-		return nil, errors.New(`the record has no "key" or "key_base64"`)
+		return nil, nil, errors.New(`the record has no "key" or "key_base64"`)
 	case value.name == "":
-		return nil, errors.New(`the record has no "value" or "value_base64"`)
+		return nil, nil, errors.New(`the record has no "value" or "value_base64"`)
 	}
-	if err := bulkmoverpb.ValidateRecord(key.data, value.data); err != nil {
-		return nil, errors.New(status.Convert(err).Message())
+	if err := ValidateRecord(key.data, value.data); err != nil {
+		return nil, nil, err
 	}
-	return &bulkmoverpb.Mutation{Key: key.data, Value: value.data}, nil
+	return key.data, value.data, nil
 }
 
-func (d *lineDecoder) decodeMember(key, value *recordField) error {
+func (d *LineDecoder) decodeMember(key, value *recordField) error {
 	token, err := d.decoder.ReadToken()
 	if err != nil {
 		return err
@@ -127,7 +140,7 @@ func (d *lineDecoder) decodeMember(key, value *recordField) error {
 }
 
 // decodeString returns the bytes of the member name, whose value is the valid JSON string quoted.
-func (d *lineDecoder) decodeString(name string, quoted []byte) (data []byte, err error) {
+func (d *LineDecoder) decodeString(name string, quoted []byte) (data []byte, err error) {
 	text := quoted[1 : len(quoted)-1]
 	if bytes.IndexByte(text, '\\') >= 0 {
 		if d.scratch, err = jsontext.AppendUnquote(d.scratch[:0], quoted); err != nil {
@@ -138,10 +151,18 @@ func (d *lineDecoder) decodeString(name string, quoted []byte) (data []byte, err
 	start := len(d.decoded)
 	if name == "key" || name == "value" {
 		d.decoded = append(d.decoded, text...)
-	} else if d.decoded, err = base64.StdEncoding.AppendDecode(d.decoded, text); err != nil {
-		return nil, fmt.Errorf("%q is not standard, padded base64: %w", name, err)
+	} else if d.decoded, err = appendBase64Field(d.decoded, name, text); err != nil {
+		return nil, err
 	}
 	return d.decoded[start:len(d.decoded):len(d.decoded)], nil
+}
+
+func appendBase64Field(output []byte, name string, text []byte) ([]byte, error) {
+	output, err := base64.StdEncoding.AppendDecode(output, text)
+	if err != nil {
+		return output, fmt.Errorf("%q is not standard, padded base64: %w", name, err)
+	}
+	return output, nil
 }
 
 func describeJSONKind(kind jsontext.Kind) string {

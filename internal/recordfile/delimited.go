@@ -1,0 +1,234 @@
+package recordfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// This file reads CSV and TSV. encoding/csv would change values: it replaces CRLF inside a quoted field, and accepts a
+// quote inside an unquoted field only in a mode in which an unclosed quote silently joins rows.
+
+const (
+	delimiters     = ",\t;|"
+	maxHeaderBytes = 64 << 10
+	expectedHeader = `a header names the columns "key" or "key_base64", and "value" or "value_base64"`
+)
+
+var errUnclosedQuote = errors.New("a field starts with a quote that is never closed; " + quotingRule)
+
+const quotingRule = `to keep a leading quote, put the field in quotes and double each quote in it`
+
+// delimitedHeader is the first row of a CSV or TSV file.
+type delimitedHeader struct {
+	delimiter  byte
+	key, value column
+}
+
+type column struct {
+	name     string // empty if the header lacks the column
+	index    int
+	isBase64 bool
+}
+
+// readHeader reads up to the first row that is not empty. A file without one has no records.
+func (r *Reader) readHeader() error {
+	for {
+		line, readError := appendRestOfLine(nil, r.input, maxHeaderBytes)
+		r.lineCount++
+		if errors.Is(readError, errLineTooLong) {
+			return fmt.Errorf("the line is longer than %d bytes; %s, and ends with LF or CRLF", maxHeaderBytes, expectedHeader)
+		}
+		if readError != nil && !errors.Is(readError, io.EOF) {
+			return readError
+		}
+		// Spreadsheets write and read a line such as sep=; before the header.
+		content := bytes.Trim(line, delimiters+"\" \r\n")
+		if len(content) > 0 && !bytes.EqualFold(content, []byte("sep=")) {
+			var err error
+			r.header, err = parseHeader(line)
+			return err
+		}
+		if readError != nil {
+			return nil
+		}
+	}
+}
+
+func parseHeader(line []byte) (*delimitedHeader, error) {
+	delimiterIndex := bytes.IndexAny(line, delimiters)
+	if delimiterIndex < 0 {
+		return nil, fmt.Errorf("found %.40q; %s", bytes.TrimSpace(line), expectedHeader)
+	}
+	header := &delimitedHeader{delimiter: line[delimiterIndex]}
+	decoder := rowDecoder{header: header}
+	for index, isLast := 0, false; !isLast; index++ {
+		field, rest, isLastField, err := decoder.decodeField(line)
+		if err != nil {
+			return nil, err
+		}
+		if err := header.addColumn(string(field), index); err != nil {
+			return nil, err
+		}
+		line, isLast = rest, isLastField
+	}
+	if header.key.name == "" || header.value.name == "" {
+		return nil, errors.New("a column is missing; " + expectedHeader)
+	}
+	return header, nil
+}
+
+func (h *delimitedHeader) addColumn(text string, index int) error {
+	name, target := strings.ToLower(strings.TrimSpace(text)), &h.key
+	switch name {
+	case "":
+		return nil
+	case "key", "key_base64":
+	case "value", "value_base64":
+		target = &h.value
+	default:
+		if strings.Contains(name, "\r") {
+			return errors.New("the lines end with CR; convert them to LF or CRLF")
+		}
+		return fmt.Errorf("unknown column %.40q; %s", text, expectedHeader)
+	}
+	if len(name) != len(text) {
+		return fmt.Errorf("column %.40q is padded; remove the padding from every row, because spaces are part of a key or value", text)
+	}
+	if target.name != "" {
+		return fmt.Errorf("the header has both %q and %q", target.name, name)
+	}
+	*target = column{name: name, index: index, isBase64: strings.HasSuffix(name, "_base64")}
+	return nil
+}
+
+// appendRestOfQuotedField extends block, which ends with a line, until that line ends a row. readError is the error
+// with which block was read.
+func (h *delimitedHeader) appendRestOfQuotedField(block []byte, input *bufio.Reader, readError error) ([]byte, error) {
+	maxBytes := len(block) + maxLineBytes
+	for isQuoted := h.endsInQuotedField(block, false); isQuoted && readError == nil; {
+		var line []byte
+		line, readError = appendRestOfLine(nil, input, maxBytes-len(block))
+		block, isQuoted = append(block, line...), h.endsInQuotedField(line, true)
+	}
+	return block, readError
+}
+
+// endsInQuotedField reports whether the end of block is inside quotes. isQuoted is the same for its start, which starts a line.
+func (h *delimitedHeader) endsInQuotedField(block []byte, isQuoted bool) bool {
+	for index := 0; ; index++ {
+		distance := bytes.IndexByte(block[index:], '"')
+		if distance < 0 {
+			return isQuoted
+		}
+		switch index += distance; {
+		case !isQuoted:
+			isQuoted = index == 0 || block[index-1] == h.delimiter || block[index-1] == '\n'
+		case index+1 < len(block) && block[index+1] == '"':
+			index++
+		default:
+			isQuoted = false
+		}
+	}
+}
+
+// rowDecoder decodes rows. A field that starts with a quote ends with one, and has each inner quote doubled. Any other
+// field is literal.
+type rowDecoder struct {
+	header *delimitedHeader
+	// decoded backs the fields of the present row that differ from their text.
+	decoded []byte
+}
+
+// decodeRow returns the record at the start of data and the rest of data. The key is nil if every field is empty.
+func (d *rowDecoder) decodeRow(data []byte) (key, value, rest []byte, err error) {
+	d.decoded = d.decoded[:0]
+	fieldCount := 0
+	for isLast := false; !isLast; fieldCount++ {
+		var field []byte
+		if field, data, isLast, err = d.decodeField(data); err != nil {
+			return nil, nil, nil, err
+		}
+		switch {
+		case fieldCount == d.header.key.index:
+			key = field
+		case fieldCount == d.header.value.index:
+			value = field
+		case len(field) > 0:
+			return nil, nil, nil, fmt.Errorf("field %d, %.20q, has no column in the header; put a field that contains %q in quotes",
+				fieldCount+1, field, d.header.delimiter)
+		}
+	}
+	if len(value) == 0 && (len(key) == 0 || fieldCount == 1 && len(bytes.TrimSpace(key)) == 0) {
+		return nil, nil, data, nil
+	}
+	if columnCount := max(d.header.key.index, d.header.value.index) + 1; fieldCount < columnCount {
+		return nil, nil, nil, fmt.Errorf("the row ends after field %d, expected %d fields separated by %q",
+			fieldCount, columnCount, d.header.delimiter)
+	}
+	if key, err = d.decodeColumn(&d.header.key, key); err != nil {
+		return nil, nil, nil, err
+	}
+	if value, err = d.decodeColumn(&d.header.value, value); err != nil {
+		return nil, nil, nil, err
+	}
+	return key, value, data, ValidateRecord(key, value)
+}
+
+func (d *rowDecoder) decodeColumn(column *column, field []byte) (_ []byte, err error) {
+	if !column.isBase64 {
+		if !utf8.Valid(field) {
+			return nil, fmt.Errorf("%q is not UTF-8; convert the file, or use the column %q", column.name, column.name+"_base64")
+		}
+		return field, nil
+	}
+	start := len(d.decoded)
+	d.decoded, err = appendBase64Field(d.decoded, column.name, field)
+	return d.decoded[start:], err
+}
+
+// decodeField returns the field at the start of data, and data after the field's delimiter or line ending.
+func (d *rowDecoder) decodeField(data []byte) (field, rest []byte, isLast bool, err error) {
+	isQuoted := len(data) > 0 && data[0] == '"'
+	if isQuoted {
+		if field, data, err = d.decodeQuotedText(data[1:]); err != nil {
+			return nil, nil, false, err
+		}
+	}
+	end := slices.IndexFunc(data, func(character byte) bool { return character == d.header.delimiter || character == '\n' })
+	text := data
+	if end >= 0 {
+		text, rest = data[:end], data[end+1:]
+	}
+	if isLast = end < 0 || data[end] == '\n'; isLast {
+		text = bytes.TrimRight(text, "\r")
+	}
+	if !isQuoted {
+		return text, rest, isLast, nil
+	}
+	if len(text) > 0 {
+		return nil, nil, false, fmt.Errorf("unexpected %.20q after a closing quote; %s", text, quotingRule)
+	}
+	return field, rest, isLast, nil
+}
+
+// decodeQuotedText returns the text before the closing quote, and data after it.
+func (d *rowDecoder) decodeQuotedText(data []byte) (text, rest []byte, err error) {
+	start := len(d.decoded)
+	for {
+		before, after, hasQuote := bytes.Cut(data, []byte{'"'})
+		if !hasQuote {
+			return nil, nil, errUnclosedQuote
+		}
+		d.decoded = append(d.decoded, before...)
+		if len(after) == 0 || after[0] != '"' {
+			return d.decoded[start:], after, nil
+		}
+		d.decoded, data = append(d.decoded, '"'), after[1:]
+	}
+}

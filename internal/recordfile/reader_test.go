@@ -1,0 +1,144 @@
+package recordfile
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+// readFields returns the keys and values of a file, alternately.
+func readFields(content string, format Format) ([]string, error) {
+	reader, err := NewReader(strings.NewReader(content), format)
+	var fields []string
+	for err == nil {
+		var block Block
+		block, err = reader.ReadBlock()
+		if visitError := block.VisitRecords(func(key, value []byte) error {
+			fields = append(fields, string(key), string(value))
+			return nil
+		}); visitError != nil {
+			return nil, visitError
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return fields, nil
+	}
+	return nil, err
+}
+
+func compress(content string) string {
+	var output bytes.Buffer
+	writer := gzip.NewWriter(&output)
+	_, _ = writer.Write([]byte(content))
+	_ = writer.Close()
+	return output.String()
+}
+
+func TestReaderAcceptsCommonFileForms(t *testing.T) {
+	const clean = "key,value\né,1\nb,\n"
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("key\tvalue\r\né\t1\r\nb\t\r\n")
+	for _, content := range []string{
+		clean, "\uFEFF" + clean, utf16, compress(clean), compress(clean[:12]) + compress(clean[12:]),
+		"Value;KEY\r\n1;é\r\n;b", "sep=|\n\nkey|value\né|1\n\n|\n  \nb|\n", "\"key\",\"value\"\n\"é\",\"1\"\r\n\"b\",\"\"",
+		",key,value,\n,é,1,\n,b,,\n", "key_base64,value_base64\nw6k=,MQ==\nYg==,\n",
+	} {
+		if fields, err := readFields(content, CSV); err != nil || !slices.Equal(fields, []string{"é", "1", "b", ""}) {
+			t.Errorf("file %q gave %q, %v", content, fields, err)
+		}
+	}
+}
+
+func TestReaderKeepsTheBytesOfAField(t *testing.T) {
+	fields, err := readFields("key\tvalue\n a \t{\"b\":\\n}\n\"c\t\"\"\"\t\"\r\n\"\n", TSV)
+	if expected := []string{" a ", `{"b":\n}`, "c\t\"", "\r\n"}; err != nil || !slices.Equal(fields, expected) {
+		t.Errorf("got %q, %v; expected %q", fields, err, expected)
+	}
+}
+
+func TestReaderNamesTheLineAndCause(t *testing.T) {
+	longPrefix := "key,value\n" + strings.Repeat("a,\"b\nc\"\n", BlockBytes/4)
+	compressed := compress(longPrefix)
+	for _, test := range []struct{ content, expected string }{
+		{"a,b\n", `line 1: unknown column "a"`},
+		{"\nEdges\nkey,value\n", `line 2: found "Edges"`},
+		{"key,\n", "line 1: a column is missing"},
+		{"key,value,key_base64\n", `both "key" and "key_base64"`},
+		{"key, value\n", "is padded"},
+		{"key,value\ra,b\r", "end with CR"},
+		{"key,value\na\n", "line 2: the row ends after field 1"},
+		{"key,value\na,b,c\n", `line 2: field 3, "c", has no column`},
+		{"key,value\n,b\n", "line 2: key is 0 bytes"},
+		{"key,value\na,\xe9\n", `line 2: "value" is not UTF-8`},
+		{"key,value_base64\na,Yg\n", "line 2: \"value_base64\" is not standard"},
+		{"key,value\na,\"b\"@en\n", `line 2: unexpected "@en" after a closing quote`},
+		{"key,value\na,\"b\n" + strings.Repeat("c,d\n", BlockBytes), "line 2: a field starts with a quote that is never closed"},
+		{longPrefix + "a\n", fmt.Sprintf("line %d: the row ends", BlockBytes/2+2)},
+		{compressed[:len(compressed)-4], "truncated"},
+		{compressed[:len(compressed)/2], "truncated"},
+	} {
+		if _, err := readFields(test.content, CSV); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("file %.40q gave error %v, expected %q", test.content, err, test.expected)
+		}
+	}
+}
+
+func TestBlocksEndBetweenRecords(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	generateField := func() string {
+		field := make([]byte, 1+random.IntN(300))
+		for index := range field {
+			field[index] = "ab\n\n\",\r"[random.IntN(7)]
+		}
+		return string(field)
+	}
+	var expected []string
+	var lines []byte
+	rows := bytes.NewBufferString("key,value\n")
+	writer := csv.NewWriter(rows)
+	for rows.Len() < 8*BlockBytes {
+		key, value := generateField(), generateField()
+		expected, lines = append(expected, key, value), AppendRecordLine(lines, []byte(key), []byte(value))
+		if err := writer.WriteAll([][]string{{key, value}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for format, content := range map[Format]string{CSV: rows.String(), JSONLines: string(lines)} {
+		if fields, err := readFields(content, format); err != nil || !slices.Equal(fields, expected) {
+			t.Errorf("%s gave %d fields and error %v, expected the %d written ones", format, len(fields), err, len(expected))
+		}
+	}
+}
+
+// FuzzDelimitedRows checks that the division into blocks agrees with the decoder, and the decoder with encoding/csv.
+func FuzzDelimitedRows(f *testing.F) {
+	f.Add("a,\"b\"\"\n\"\n\"c\",d\"\n")
+	f.Add("a,\"b\n")
+	f.Add("\"a\",\n\n,\nb,c")
+	f.Fuzz(func(t *testing.T, rows string) {
+		fields, err := readFields("key,value\n"+rows, CSV)
+		isQuoted := (&delimitedHeader{delimiter: ','}).endsInQuotedField([]byte(rows), false)
+		if isQuoted && err == nil || !isQuoted && errors.Is(err, errUnclosedQuote) {
+			t.Fatalf("rows %q end in quotes: %t; decoding gave error %v", rows, isQuoted, err)
+		}
+		reader := csv.NewReader(strings.NewReader(rows))
+		reader.FieldsPerRecord = 2
+		records, csvError := reader.ReadAll()
+		if csvError != nil || strings.Contains(rows, "\r") || !utf8.ValidString(rows) || len(rows) > 1000 ||
+			slices.ContainsFunc(records, func(record []string) bool { return record[0] == "" }) {
+			return
+		}
+		if expected := slices.Concat(records...); err != nil || !slices.Equal(fields, expected) {
+			t.Fatalf("rows %q gave %q, %v; expected %q", rows, fields, err, expected)
+		}
+	})
+}
