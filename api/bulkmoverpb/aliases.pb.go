@@ -81,6 +81,7 @@ type RemoveGroupRequest = messagepb.RemoveGroupRequest
 type ReplaceNodeRequest = messagepb.ReplaceNodeRequest
 type RemoveNodeRequest = messagepb.RemoveNodeRequest
 type TransferLeaderRequest = messagepb.TransferLeaderRequest
+type OperationOrigin = messagepb.OperationOrigin
 type GroupInventory_OwnedPartition = messagepb.GroupInventory_OwnedPartition
 type GroupRegistry_NodeList = messagepb.GroupRegistry_NodeList
 type Verification_Replica = messagepb.Verification_Replica

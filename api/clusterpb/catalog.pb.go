@@ -207,8 +207,12 @@ type Catalog struct {
 	Registry *messagepb.GroupRegistry `protobuf:"bytes,23,opt,name=registry,proto3" json:"registry,omitempty"`
 	// The version that governs the group's commands and formats. Absent means 4.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The start_id of the latest AdoptControlStart; 0 before the first.
+	ControlStartId uint64 `protobuf:"fixed64,250,opt,name=control_start_id,json=controlStartId,proto3" json:"control_start_id,omitempty"`
+	// The applied creation, drop or move with the highest ID, among those that name their origin.
+	LatestOrigin  *messagepb.OperationOrigin `protobuf:"bytes,251,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -323,6 +327,20 @@ func (x *Catalog) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Catalog) GetControlStartId() uint64 {
+	if x != nil {
+		return x.ControlStartId
+	}
+	return 0
+}
+
+func (x *Catalog) GetLatestOrigin() *messagepb.OperationOrigin {
+	if x != nil {
+		return x.LatestOrigin
+	}
+	return nil
 }
 
 type Member struct {
@@ -787,8 +805,10 @@ type MoveSpec struct {
 	// Rises with each change to options or destination.nodes.
 	Revision       uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	ReversesMoveId uint64 `protobuf:"varint,6,opt,name=reverses_move_id,json=reversesMoveId,proto3" json:"reverses_move_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The start of the control group that has allocated the ID; 0 if unknown.
+	OriginStartId uint64 `protobuf:"fixed64,250,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveSpec) Reset() {
@@ -859,6 +879,13 @@ func (x *MoveSpec) GetRevision() uint64 {
 func (x *MoveSpec) GetReversesMoveId() uint64 {
 	if x != nil {
 		return x.ReversesMoveId
+	}
+	return 0
+}
+
+func (x *MoveSpec) GetOriginStartId() uint64 {
+	if x != nil {
+		return x.OriginStartId
 	}
 	return 0
 }
@@ -1085,9 +1112,12 @@ type Command struct {
 	//	*Command_DiscardQuarantined
 	//	*Command_UpdateRegistry
 	//	*Command_SetClusterVersion
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*Command_AdoptControlStart
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// Unless 0, the start of the control group that has sent the command. A catalog that has adopted another one refuses it.
+	ControlStartId uint64 `protobuf:"fixed64,251,opt,name=control_start_id,json=controlStartId,proto3" json:"control_start_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -1361,6 +1391,22 @@ func (x *Command) GetSetClusterVersion() *SetClusterVersion {
 	return nil
 }
 
+func (x *Command) GetAdoptControlStart() *AdoptControlStart {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AdoptControlStart); ok {
+			return x.AdoptControlStart
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetControlStartId() uint64 {
+	if x != nil {
+		return x.ControlStartId
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1473,6 +1519,10 @@ type Command_SetClusterVersion struct {
 	SetClusterVersion *SetClusterVersion `protobuf:"bytes,60,opt,name=set_cluster_version,json=setClusterVersion,proto3,oneof"`
 }
 
+type Command_AdoptControlStart struct {
+	AdoptControlStart *AdoptControlStart `protobuf:"bytes,250,opt,name=adopt_control_start,json=adoptControlStart,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_CreatePartition) isCommand_Kind() {}
@@ -1524,6 +1574,8 @@ func (*Command_DiscardQuarantined) isCommand_Kind() {}
 func (*Command_UpdateRegistry) isCommand_Kind() {}
 
 func (*Command_SetClusterVersion) isCommand_Kind() {}
+
+func (*Command_AdoptControlStart) isCommand_Kind() {}
 
 // SetClusterVersion raises Catalog.cluster_version. It is idempotent, and never lowers the version.
 type SetClusterVersion struct {
@@ -1582,8 +1634,10 @@ type CreatePartition struct {
 	// Rejects the command while a move is bringing the partition here, instead of replacing that move's store. A
 	// proposer sets it unless it knows that every earlier move of the partition has ended.
 	PreservesIncoming bool `protobuf:"varint,20,opt,name=preserves_incoming,json=preservesIncoming,proto3" json:"preserves_incoming,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The start of the control group that has allocated the ID; 0 if unknown.
+	OriginStartId uint64 `protobuf:"fixed64,250,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreatePartition) Reset() {
@@ -1651,11 +1705,20 @@ func (x *CreatePartition) GetPreservesIncoming() bool {
 	return false
 }
 
+func (x *CreatePartition) GetOriginStartId() uint64 {
+	if x != nil {
+		return x.OriginStartId
+	}
+	return 0
+}
+
 // DropPartition is idempotent. id is newer than every earlier creation and move of the partition.
 type DropPartition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Id        uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The start of the control group that has allocated the ID; 0 if unknown.
+	OriginStartId uint64 `protobuf:"fixed64,250,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,6 +1763,13 @@ func (x *DropPartition) GetPartition() string {
 func (x *DropPartition) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *DropPartition) GetOriginStartId() uint64 {
+	if x != nil {
+		return x.OriginStartId
 	}
 	return 0
 }
@@ -2259,8 +2329,10 @@ type BeginIncoming struct {
 	MaxStoreCount uint64 `protobuf:"varint,20,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
 	// For a restart: a kept copy stays beside the new store. False in the log entries of protocol version 3 and earlier.
 	PreservesKeptCopy bool `protobuf:"varint,21,opt,name=preserves_kept_copy,json=preservesKeptCopy,proto3" json:"preserves_kept_copy,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The start of the control group that has allocated the ID; 0 if unknown.
+	OriginStartId uint64 `protobuf:"fixed64,250,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginIncoming) Reset() {
@@ -2375,6 +2447,13 @@ func (x *BeginIncoming) GetPreservesKeptCopy() bool {
 		return x.PreservesKeptCopy
 	}
 	return false
+}
+
+func (x *BeginIncoming) GetOriginStartId() uint64 {
+	if x != nil {
+		return x.OriginStartId
+	}
+	return 0
 }
 
 type Ingest struct {
@@ -3144,11 +3223,65 @@ func (x *ForgetNames) GetKeptCount() uint64 {
 	return 0
 }
 
+// AdoptControlStart makes the group refuse the commands of every other start of the control group.
+type AdoptControlStart struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartId uint64                 `protobuf:"fixed64,1,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// The command is refused unless this is Catalog.control_start_id, so a delayed one cannot undo a later one.
+	PreviousStartId uint64 `protobuf:"fixed64,2,opt,name=previous_start_id,json=previousStartId,proto3" json:"previous_start_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AdoptControlStart) Reset() {
+	*x = AdoptControlStart{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptControlStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptControlStart) ProtoMessage() {}
+
+func (x *AdoptControlStart) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptControlStart.ProtoReflect.Descriptor instead.
+func (*AdoptControlStart) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *AdoptControlStart) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
+func (x *AdoptControlStart) GetPreviousStartId() uint64 {
+	if x != nil {
+		return x.PreviousStartId
+	}
+	return 0
+}
+
 var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xc2\a\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xb2\b\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -3165,7 +3298,9 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"termStarts\x121\n" +
 	"\x14suspended_partitions\x18\x16 \x03(\tR\x13suspendedPartitions\x127\n" +
 	"\bregistry\x18\x17 \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x1ad\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x10control_start_id\x18\xfa\x01 \x01(\x06R\x0econtrolStartId\x12C\n" +
+	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x1ad\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12;\n" +
 	"\x05value\x18\x02 \x01(\v2%.bulkmover.cluster.v1.PartitionRecordR\x05value:\x028\x01\x1a\\\n" +
@@ -3221,14 +3356,15 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"is_revoked\x18\x14 \x01(\bR\tisRevoked\x12J\n" +
 	"\x11committed_summary\x18\x15 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x10committedSummary\x12%\n" +
 	"\x0eis_quarantined\x18\x16 \x01(\bR\risQuarantined\x120\n" +
-	"\x14protected_through_id\x18\x17 \x01(\x04R\x12protectedThroughId\"\xf9\x01\n" +
+	"\x14protected_through_id\x18\x17 \x01(\x04R\x12protectedThroughId\"\xa2\x02\n" +
 	"\bMoveSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12D\n" +
 	"\vdestination\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\vdestination\x123\n" +
 	"\aoptions\x18\x04 \x01(\v2\x19.bulkmover.v1.MoveOptionsR\aoptions\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12(\n" +
-	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\"\xd0\x06\n" +
+	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\x12'\n" +
+	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\"\xd0\x06\n" +
 	"\fOutgoingMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -3255,7 +3391,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xbf\x0f\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xc6\x10\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3285,19 +3421,23 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartition\x12[\n" +
 	"\x13discard_quarantined\x18Z \x01(\v2(.bulkmover.cluster.v1.DiscardQuarantinedH\x00R\x12discardQuarantined\x12F\n" +
 	"\x0fupdate_registry\x18+ \x01(\v2\x1b.bulkmover.v1.GroupRegistryH\x00R\x0eupdateRegistry\x12Y\n" +
-	"\x13set_cluster_version\x18< \x01(\v2'.bulkmover.cluster.v1.SetClusterVersionH\x00R\x11setClusterVersionB\x06\n" +
+	"\x13set_cluster_version\x18< \x01(\v2'.bulkmover.cluster.v1.SetClusterVersionH\x00R\x11setClusterVersion\x12Z\n" +
+	"\x13adopt_control_start\x18\xfa\x01 \x01(\v2'.bulkmover.cluster.v1.AdoptControlStartH\x00R\x11adoptControlStart\x12)\n" +
+	"\x10control_start_id\x18\xfb\x01 \x01(\x06R\x0econtrolStartIdB\x06\n" +
 	"\x04kind\"-\n" +
 	"\x11SetClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\xbd\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xe6\x01\n" +
 	"\x0fCreatePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12&\n" +
 	"\x0fmax_store_count\x18\x03 \x01(\x04R\rmaxStoreCount\x12%\n" +
 	"\x0ewrite_position\x18\x04 \x01(\x04R\rwritePosition\x12-\n" +
-	"\x12preserves_incoming\x18\x14 \x01(\bR\x11preservesIncoming\"=\n" +
+	"\x12preserves_incoming\x18\x14 \x01(\bR\x11preservesIncoming\x12'\n" +
+	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\"f\n" +
 	"\rDropPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"V\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12'\n" +
+	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\"V\n" +
 	"\x0fVerifyPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12%\n" +
 	"\x0eevicts_results\x18\x02 \x01(\bR\revictsResults\",\n" +
@@ -3334,7 +3474,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x11destination_index\x18\x04 \x01(\x04R\x10destinationIndex\"D\n" +
 	"\rReleaseSource\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xed\x03\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x96\x04\n" +
 	"\rBeginIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -3349,7 +3489,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x17preserves_previous_move\x18\n" +
 	" \x01(\bR\x15preservesPreviousMove\x12&\n" +
 	"\x0fmax_store_count\x18\x14 \x01(\x04R\rmaxStoreCount\x12.\n" +
-	"\x13preserves_kept_copy\x18\x15 \x01(\bR\x11preservesKeptCopy\"\xf0\x01\n" +
+	"\x13preserves_kept_copy\x18\x15 \x01(\bR\x11preservesKeptCopy\x12'\n" +
+	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\"\xf0\x01\n" +
 	"\x06Ingest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -3422,7 +3563,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"open_names\x18\x02 \x03(\tR\topenNames\x12\x1d\n" +
 	"\n" +
-	"kept_count\x18\x03 \x01(\x04R\tkeptCountB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"kept_count\x18\x03 \x01(\x04R\tkeptCount\"Z\n" +
+	"\x11AdoptControlStart\x12\x19\n" +
+	"\bstart_id\x18\x01 \x01(\x06R\astartId\x12*\n" +
+	"\x11previous_start_id\x18\x02 \x01(\x06R\x0fpreviousStartIdB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_catalog_proto_rawDescOnce sync.Once
@@ -3437,120 +3581,124 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_clusterpb_catalog_proto_goTypes = []any{
-	(PartitionRecord_State)(0),      // 0: bulkmover.cluster.v1.PartitionRecord.State
-	(OutgoingMove_Decision)(0),      // 1: bulkmover.cluster.v1.OutgoingMove.Decision
-	(ChangeMember_Action)(0),        // 2: bulkmover.cluster.v1.ChangeMember.Action
-	(*Catalog)(nil),                 // 3: bulkmover.cluster.v1.Catalog
-	(*Member)(nil),                  // 4: bulkmover.cluster.v1.Member
-	(*GroupAddress)(nil),            // 5: bulkmover.cluster.v1.GroupAddress
-	(*PartitionRecord)(nil),         // 6: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),             // 7: bulkmover.cluster.v1.StoreRecord
-	(*IncomingMove)(nil),            // 8: bulkmover.cluster.v1.IncomingMove
-	(*MoveSpec)(nil),                // 9: bulkmover.cluster.v1.MoveSpec
-	(*OutgoingMove)(nil),            // 10: bulkmover.cluster.v1.OutgoingMove
-	(*Command)(nil),                 // 11: bulkmover.cluster.v1.Command
-	(*SetClusterVersion)(nil),       // 12: bulkmover.cluster.v1.SetClusterVersion
-	(*CreatePartition)(nil),         // 13: bulkmover.cluster.v1.CreatePartition
-	(*DropPartition)(nil),           // 14: bulkmover.cluster.v1.DropPartition
-	(*VerifyPartition)(nil),         // 15: bulkmover.cluster.v1.VerifyPartition
-	(*AdvanceFence)(nil),            // 16: bulkmover.cluster.v1.AdvanceFence
-	(*SampleDigests)(nil),           // 17: bulkmover.cluster.v1.SampleDigests
-	(*Freeze)(nil),                  // 18: bulkmover.cluster.v1.Freeze
-	(*Unfreeze)(nil),                // 19: bulkmover.cluster.v1.Unfreeze
-	(*CommitMove)(nil),              // 20: bulkmover.cluster.v1.CommitMove
-	(*AbortMove)(nil),               // 21: bulkmover.cluster.v1.AbortMove
-	(*MarkDelivered)(nil),           // 22: bulkmover.cluster.v1.MarkDelivered
-	(*ReleaseSource)(nil),           // 23: bulkmover.cluster.v1.ReleaseSource
-	(*BeginIncoming)(nil),           // 24: bulkmover.cluster.v1.BeginIncoming
-	(*Ingest)(nil),                  // 25: bulkmover.cluster.v1.Ingest
-	(*Activate)(nil),                // 26: bulkmover.cluster.v1.Activate
-	(*DiscardIncoming)(nil),         // 27: bulkmover.cluster.v1.DiscardIncoming
-	(*RevokeIncoming)(nil),          // 28: bulkmover.cluster.v1.RevokeIncoming
-	(*ExpectMember)(nil),            // 29: bulkmover.cluster.v1.ExpectMember
-	(*ChangeMember)(nil),            // 30: bulkmover.cluster.v1.ChangeMember
-	(*ApplyDirectoryOwnership)(nil), // 31: bulkmover.cluster.v1.ApplyDirectoryOwnership
-	(*QuarantinePartition)(nil),     // 32: bulkmover.cluster.v1.QuarantinePartition
-	(*DiscardQuarantined)(nil),      // 33: bulkmover.cluster.v1.DiscardQuarantined
-	(*ForgetNames)(nil),             // 34: bulkmover.cluster.v1.ForgetNames
-	nil,                             // 35: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                             // 36: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                             // 37: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                             // 38: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	nil,                             // 39: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	(*LogPosition)(nil),             // 40: bulkmover.cluster.v1.LogPosition
-	(*messagepb.GroupRegistry)(nil), // 41: bulkmover.v1.GroupRegistry
-	(*messagepb.NodeAddress)(nil),   // 42: bulkmover.v1.NodeAddress
-	(*Summary)(nil),                 // 43: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil),   // 44: bulkmover.v1.MoveOptions
-	(*Write)(nil),                   // 45: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                // 46: bulkmover.cluster.v1.Transfer
+	(PartitionRecord_State)(0),        // 0: bulkmover.cluster.v1.PartitionRecord.State
+	(OutgoingMove_Decision)(0),        // 1: bulkmover.cluster.v1.OutgoingMove.Decision
+	(ChangeMember_Action)(0),          // 2: bulkmover.cluster.v1.ChangeMember.Action
+	(*Catalog)(nil),                   // 3: bulkmover.cluster.v1.Catalog
+	(*Member)(nil),                    // 4: bulkmover.cluster.v1.Member
+	(*GroupAddress)(nil),              // 5: bulkmover.cluster.v1.GroupAddress
+	(*PartitionRecord)(nil),           // 6: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 7: bulkmover.cluster.v1.StoreRecord
+	(*IncomingMove)(nil),              // 8: bulkmover.cluster.v1.IncomingMove
+	(*MoveSpec)(nil),                  // 9: bulkmover.cluster.v1.MoveSpec
+	(*OutgoingMove)(nil),              // 10: bulkmover.cluster.v1.OutgoingMove
+	(*Command)(nil),                   // 11: bulkmover.cluster.v1.Command
+	(*SetClusterVersion)(nil),         // 12: bulkmover.cluster.v1.SetClusterVersion
+	(*CreatePartition)(nil),           // 13: bulkmover.cluster.v1.CreatePartition
+	(*DropPartition)(nil),             // 14: bulkmover.cluster.v1.DropPartition
+	(*VerifyPartition)(nil),           // 15: bulkmover.cluster.v1.VerifyPartition
+	(*AdvanceFence)(nil),              // 16: bulkmover.cluster.v1.AdvanceFence
+	(*SampleDigests)(nil),             // 17: bulkmover.cluster.v1.SampleDigests
+	(*Freeze)(nil),                    // 18: bulkmover.cluster.v1.Freeze
+	(*Unfreeze)(nil),                  // 19: bulkmover.cluster.v1.Unfreeze
+	(*CommitMove)(nil),                // 20: bulkmover.cluster.v1.CommitMove
+	(*AbortMove)(nil),                 // 21: bulkmover.cluster.v1.AbortMove
+	(*MarkDelivered)(nil),             // 22: bulkmover.cluster.v1.MarkDelivered
+	(*ReleaseSource)(nil),             // 23: bulkmover.cluster.v1.ReleaseSource
+	(*BeginIncoming)(nil),             // 24: bulkmover.cluster.v1.BeginIncoming
+	(*Ingest)(nil),                    // 25: bulkmover.cluster.v1.Ingest
+	(*Activate)(nil),                  // 26: bulkmover.cluster.v1.Activate
+	(*DiscardIncoming)(nil),           // 27: bulkmover.cluster.v1.DiscardIncoming
+	(*RevokeIncoming)(nil),            // 28: bulkmover.cluster.v1.RevokeIncoming
+	(*ExpectMember)(nil),              // 29: bulkmover.cluster.v1.ExpectMember
+	(*ChangeMember)(nil),              // 30: bulkmover.cluster.v1.ChangeMember
+	(*ApplyDirectoryOwnership)(nil),   // 31: bulkmover.cluster.v1.ApplyDirectoryOwnership
+	(*QuarantinePartition)(nil),       // 32: bulkmover.cluster.v1.QuarantinePartition
+	(*DiscardQuarantined)(nil),        // 33: bulkmover.cluster.v1.DiscardQuarantined
+	(*ForgetNames)(nil),               // 34: bulkmover.cluster.v1.ForgetNames
+	(*AdoptControlStart)(nil),         // 35: bulkmover.cluster.v1.AdoptControlStart
+	nil,                               // 36: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                               // 37: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                               // 38: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                               // 39: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	nil,                               // 40: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	(*LogPosition)(nil),               // 41: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil),   // 42: bulkmover.v1.GroupRegistry
+	(*messagepb.OperationOrigin)(nil), // 43: bulkmover.v1.OperationOrigin
+	(*messagepb.NodeAddress)(nil),     // 44: bulkmover.v1.NodeAddress
+	(*Summary)(nil),                   // 45: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil),     // 46: bulkmover.v1.MoveOptions
+	(*Write)(nil),                     // 47: bulkmover.cluster.v1.Write
+	(*Transfer)(nil),                  // 48: bulkmover.cluster.v1.Transfer
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	35, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	36, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	37, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	40, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
-	41, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
-	42, // 6: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
-	0,  // 7: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
-	5,  // 8: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
-	8,  // 9: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
-	5,  // 10: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	43, // 11: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 12: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	44, // 13: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
-	9,  // 14: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	1,  // 15: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	43, // 16: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	43, // 17: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	45, // 18: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	13, // 19: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	14, // 20: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	15, // 21: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	17, // 22: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	16, // 23: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 24: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	18, // 25: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	19, // 26: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	20, // 27: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	21, // 28: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	22, // 29: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	23, // 30: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	24, // 31: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	25, // 32: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	26, // 33: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	27, // 34: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	28, // 35: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	29, // 36: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	30, // 37: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	31, // 38: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
-	34, // 39: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	32, // 40: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	33, // 41: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
-	41, // 42: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
-	12, // 43: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
-	43, // 44: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	43, // 45: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 46: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 47: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	46, // 48: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	43, // 49: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	42, // 50: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 51: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	38, // 52: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	39, // 53: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	5,  // 54: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 55: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 56: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 57: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	36, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	37, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	38, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	41, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
+	42, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
+	43, // 6: bulkmover.cluster.v1.Catalog.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	44, // 7: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	0,  // 8: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
+	5,  // 9: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
+	8,  // 10: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
+	5,  // 11: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	45, // 12: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 13: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
+	46, // 14: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	9,  // 15: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	1,  // 16: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
+	45, // 17: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	45, // 18: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	47, // 19: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	13, // 20: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	14, // 21: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	15, // 22: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	17, // 23: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	16, // 24: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 25: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	18, // 26: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	19, // 27: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	20, // 28: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	21, // 29: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	22, // 30: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	23, // 31: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	24, // 32: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	25, // 33: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	26, // 34: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	27, // 35: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	28, // 36: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	29, // 37: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	30, // 38: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	31, // 39: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
+	34, // 40: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	32, // 41: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	33, // 42: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
+	42, // 43: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	12, // 44: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
+	35, // 45: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
+	45, // 46: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	45, // 47: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 48: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 49: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	48, // 50: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	45, // 51: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	44, // 52: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 53: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	39, // 54: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	40, // 55: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	5,  // 56: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 57: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 58: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 59: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3586,6 +3734,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_DiscardQuarantined)(nil),
 		(*Command_UpdateRegistry)(nil),
 		(*Command_SetClusterVersion)(nil),
+		(*Command_AdoptControlStart)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3593,7 +3742,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,7 +70,7 @@ func (x DirectoryEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DirectoryEntry_State.Descriptor instead.
 func (DirectoryEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{4, 0}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // ControlRecord is a value in the control group's partition.
@@ -87,6 +87,7 @@ type ControlRecord struct {
 	//	*ControlRecord_GroupChanges
 	//	*ControlRecord_GroupProgress
 	//	*ControlRecord_MinSequenceNumber
+	//	*ControlRecord_OperationOrigins
 	Kind          isControlRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +209,15 @@ func (x *ControlRecord) GetMinSequenceNumber() uint64 {
 	return 0
 }
 
+func (x *ControlRecord) GetOperationOrigins() *OperationOrigins {
+	if x != nil {
+		if x, ok := x.Kind.(*ControlRecord_OperationOrigins); ok {
+			return x.OperationOrigins
+		}
+	}
+	return nil
+}
+
 type isControlRecord_Kind interface {
 	isControlRecord_Kind()
 }
@@ -247,6 +257,10 @@ type ControlRecord_MinSequenceNumber struct {
 	MinSequenceNumber uint64 `protobuf:"varint,9,opt,name=min_sequence_number,json=minSequenceNumber,proto3,oneof"`
 }
 
+type ControlRecord_OperationOrigins struct {
+	OperationOrigins *OperationOrigins `protobuf:"bytes,250,opt,name=operation_origins,json=operationOrigins,proto3,oneof"`
+}
+
 func (*ControlRecord_LastId) isControlRecord_Kind() {}
 
 func (*ControlRecord_Group) isControlRecord_Kind() {}
@@ -263,6 +277,54 @@ func (*ControlRecord_GroupProgress) isControlRecord_Kind() {}
 
 func (*ControlRecord_MinSequenceNumber) isControlRecord_Kind() {}
 
+func (*ControlRecord_OperationOrigins) isControlRecord_Kind() {}
+
+// OperationOrigins has the first ID that each start of the control group has allocated, in ascending order.
+type OperationOrigins struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A start_id of 0 means that the origin of the IDs up to the next element is forgotten.
+	FirstOperations []*messagepb.OperationOrigin `protobuf:"bytes,1,rep,name=first_operations,json=firstOperations,proto3" json:"first_operations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OperationOrigins) Reset() {
+	*x = OperationOrigins{}
+	mi := &file_clusterpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationOrigins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationOrigins) ProtoMessage() {}
+
+func (x *OperationOrigins) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationOrigins.ProtoReflect.Descriptor instead.
+func (*OperationOrigins) Descriptor() ([]byte, []int) {
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OperationOrigins) GetFirstOperations() []*messagepb.OperationOrigin {
+	if x != nil {
+		return x.FirstOperations
+	}
+	return nil
+}
+
 // GroupChanges holds the latest accepted ReplaceNode, RemoveNode and TransferLeader requests, oldest first.
 type GroupChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -273,7 +335,7 @@ type GroupChanges struct {
 
 func (x *GroupChanges) Reset() {
 	*x = GroupChanges{}
-	mi := &file_clusterpb_control_proto_msgTypes[1]
+	mi := &file_clusterpb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +347,7 @@ func (x *GroupChanges) String() string {
 func (*GroupChanges) ProtoMessage() {}
 
 func (x *GroupChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[1]
+	mi := &file_clusterpb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +360,7 @@ func (x *GroupChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanges.ProtoReflect.Descriptor instead.
 func (*GroupChanges) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GroupChanges) GetChanges() []*GroupChange {
@@ -321,7 +383,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_clusterpb_control_proto_msgTypes[2]
+	mi := &file_clusterpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +395,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[2]
+	mi := &file_clusterpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +408,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupChange) GetRequestId() string {
@@ -403,7 +465,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_clusterpb_control_proto_msgTypes[3]
+	mi := &file_clusterpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +477,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[3]
+	mi := &file_clusterpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +490,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupRecord) GetId() uint64 {
@@ -536,7 +598,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_clusterpb_control_proto_msgTypes[4]
+	mi := &file_clusterpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +610,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[4]
+	mi := &file_clusterpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +623,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DirectoryEntry) GetName() string {
@@ -646,7 +708,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_clusterpb_control_proto_msgTypes[5]
+	mi := &file_clusterpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +720,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[5]
+	mi := &file_clusterpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +733,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveRecord) GetMove() *messagepb.Move {
@@ -756,7 +818,7 @@ type LogHistory struct {
 
 func (x *LogHistory) Reset() {
 	*x = LogHistory{}
-	mi := &file_clusterpb_control_proto_msgTypes[6]
+	mi := &file_clusterpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +830,7 @@ func (x *LogHistory) String() string {
 func (*LogHistory) ProtoMessage() {}
 
 func (x *LogHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[6]
+	mi := &file_clusterpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +843,7 @@ func (x *LogHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHistory.ProtoReflect.Descriptor instead.
 func (*LogHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogHistory) GetIncarnation() uint64 {
@@ -802,7 +864,7 @@ var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x1eclusterpb/group_progress.proto\"\xf8\x03\n" +
+	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x1eclusterpb/group_progress.proto\"\xd0\x04\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\alast_id\x18\x02 \x01(\x04H\x00R\x06lastId\x129\n" +
@@ -813,8 +875,11 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"loadedTerm\x12I\n" +
 	"\rgroup_changes\x18\a \x01(\v2\".bulkmover.cluster.v1.GroupChangesH\x00R\fgroupChanges\x12L\n" +
 	"\x0egroup_progress\x18\b \x01(\v2#.bulkmover.cluster.v1.GroupProgressH\x00R\rgroupProgress\x120\n" +
-	"\x13min_sequence_number\x18\t \x01(\x04H\x00R\x11minSequenceNumberB\x06\n" +
-	"\x04kind\"K\n" +
+	"\x13min_sequence_number\x18\t \x01(\x04H\x00R\x11minSequenceNumber\x12V\n" +
+	"\x11operation_origins\x18\xfa\x01 \x01(\v2&.bulkmover.cluster.v1.OperationOriginsH\x00R\x10operationOriginsB\x06\n" +
+	"\x04kind\"\\\n" +
+	"\x10OperationOrigins\x12H\n" +
+	"\x10first_operations\x18\x01 \x03(\v2\x1d.bulkmover.v1.OperationOriginR\x0ffirstOperations\"K\n" +
 	"\fGroupChanges\x12;\n" +
 	"\achanges\x18\x01 \x03(\v2!.bulkmover.cluster.v1.GroupChangeR\achanges\"[\n" +
 	"\vGroupChange\x12\x1d\n" +
@@ -884,38 +949,42 @@ func file_clusterpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_clusterpb_control_proto_goTypes = []any{
-	(DirectoryEntry_State)(0),     // 0: bulkmover.cluster.v1.DirectoryEntry.State
-	(*ControlRecord)(nil),         // 1: bulkmover.cluster.v1.ControlRecord
-	(*GroupChanges)(nil),          // 2: bulkmover.cluster.v1.GroupChanges
-	(*GroupChange)(nil),           // 3: bulkmover.cluster.v1.GroupChange
-	(*GroupRecord)(nil),           // 4: bulkmover.cluster.v1.GroupRecord
-	(*DirectoryEntry)(nil),        // 5: bulkmover.cluster.v1.DirectoryEntry
-	(*MoveRecord)(nil),            // 6: bulkmover.cluster.v1.MoveRecord
-	(*LogHistory)(nil),            // 7: bulkmover.cluster.v1.LogHistory
-	(*GroupProgress)(nil),         // 8: bulkmover.cluster.v1.GroupProgress
-	(*messagepb.NodeAddress)(nil), // 9: bulkmover.v1.NodeAddress
-	(*messagepb.Move)(nil),        // 10: bulkmover.v1.Move
+	(DirectoryEntry_State)(0),         // 0: bulkmover.cluster.v1.DirectoryEntry.State
+	(*ControlRecord)(nil),             // 1: bulkmover.cluster.v1.ControlRecord
+	(*OperationOrigins)(nil),          // 2: bulkmover.cluster.v1.OperationOrigins
+	(*GroupChanges)(nil),              // 3: bulkmover.cluster.v1.GroupChanges
+	(*GroupChange)(nil),               // 4: bulkmover.cluster.v1.GroupChange
+	(*GroupRecord)(nil),               // 5: bulkmover.cluster.v1.GroupRecord
+	(*DirectoryEntry)(nil),            // 6: bulkmover.cluster.v1.DirectoryEntry
+	(*MoveRecord)(nil),                // 7: bulkmover.cluster.v1.MoveRecord
+	(*LogHistory)(nil),                // 8: bulkmover.cluster.v1.LogHistory
+	(*GroupProgress)(nil),             // 9: bulkmover.cluster.v1.GroupProgress
+	(*messagepb.OperationOrigin)(nil), // 10: bulkmover.v1.OperationOrigin
+	(*messagepb.NodeAddress)(nil),     // 11: bulkmover.v1.NodeAddress
+	(*messagepb.Move)(nil),            // 12: bulkmover.v1.Move
 }
 var file_clusterpb_control_proto_depIdxs = []int32{
-	4,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
-	5,  // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
-	6,  // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
-	2,  // 3: bulkmover.cluster.v1.ControlRecord.group_changes:type_name -> bulkmover.cluster.v1.GroupChanges
-	8,  // 4: bulkmover.cluster.v1.ControlRecord.group_progress:type_name -> bulkmover.cluster.v1.GroupProgress
-	3,  // 5: bulkmover.cluster.v1.GroupChanges.changes:type_name -> bulkmover.cluster.v1.GroupChange
-	9,  // 6: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
-	9,  // 7: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
-	0,  // 8: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
-	10, // 9: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
-	7,  // 10: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
-	7,  // 11: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
+	6,  // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
+	7,  // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
+	3,  // 3: bulkmover.cluster.v1.ControlRecord.group_changes:type_name -> bulkmover.cluster.v1.GroupChanges
+	9,  // 4: bulkmover.cluster.v1.ControlRecord.group_progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	2,  // 5: bulkmover.cluster.v1.ControlRecord.operation_origins:type_name -> bulkmover.cluster.v1.OperationOrigins
+	10, // 6: bulkmover.cluster.v1.OperationOrigins.first_operations:type_name -> bulkmover.v1.OperationOrigin
+	4,  // 7: bulkmover.cluster.v1.GroupChanges.changes:type_name -> bulkmover.cluster.v1.GroupChange
+	11, // 8: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
+	11, // 9: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
+	0,  // 10: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
+	12, // 11: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
+	8,  // 12: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
+	8,  // 13: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_control_proto_init() }
@@ -933,15 +1002,16 @@ func file_clusterpb_control_proto_init() {
 		(*ControlRecord_GroupChanges)(nil),
 		(*ControlRecord_GroupProgress)(nil),
 		(*ControlRecord_MinSequenceNumber)(nil),
+		(*ControlRecord_OperationOrigins)(nil),
 	}
-	file_clusterpb_control_proto_msgTypes[3].OneofWrappers = []any{}
+	file_clusterpb_control_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_control_proto_rawDesc), len(file_clusterpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -319,7 +319,9 @@ type GetGroupProgressRequest struct {
 	FormingIncarnation uint64   `protobuf:"varint,70,opt,name=forming_incarnation,json=formingIncarnation,proto3" json:"forming_incarnation,omitempty"`
 	FormingNodeIds     []uint64 `protobuf:"varint,71,rep,packed,name=forming_node_ids,json=formingNodeIds,proto3" json:"forming_node_ids,omitempty"`
 	// With forming_incarnation: whether the caller knows that its cluster has never run before.
-	IsNewCluster  bool `protobuf:"varint,190,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
+	IsNewCluster bool `protobuf:"varint,190,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
+	// With highest_operation_id: GroupInventory.latest_origin at the end of the log.
+	LatestOrigin  *messagepb.OperationOrigin `protobuf:"bytes,250,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *GetGroupProgressRequest) GetIsNewCluster() bool {
 	return false
 }
 
+func (x *GetGroupProgressRequest) GetLatestOrigin() *messagepb.OperationOrigin {
+	if x != nil {
+		return x.LatestOrigin
+	}
+	return nil
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
@@ -489,7 +498,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xaa\x06\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xef\x06\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -507,7 +516,8 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x10may_lack_entries\x18\f \x01(\bR\x0emayLackEntries\x12/\n" +
 	"\x13forming_incarnation\x18F \x01(\x04R\x12formingIncarnation\x12(\n" +
 	"\x10forming_node_ids\x18G \x03(\x04R\x0eformingNodeIds\x12%\n" +
-	"\x0eis_new_cluster\x18\xbe\x01 \x01(\bR\fisNewCluster\x1aC\n" +
+	"\x0eis_new_cluster\x18\xbe\x01 \x01(\bR\fisNewCluster\x12C\n" +
+	"\rlatest_origin\x18\xfa\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x1aC\n" +
 	"\x15WitnessedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +
@@ -527,15 +537,16 @@ func file_clusterpb_group_progress_proto_rawDescGZIP() []byte {
 
 var file_clusterpb_group_progress_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_clusterpb_group_progress_proto_goTypes = []any{
-	(*AcknowledgedState)(nil),       // 0: bulkmover.cluster.v1.AcknowledgedState
-	(*LogState)(nil),                // 1: bulkmover.cluster.v1.LogState
-	(*GroupProgress)(nil),           // 2: bulkmover.cluster.v1.GroupProgress
-	(*GetGroupProgressRequest)(nil), // 3: bulkmover.cluster.v1.GetGroupProgressRequest
-	nil,                             // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
-	nil,                             // 5: bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntry
-	(*messagepb.NodeAddress)(nil),   // 6: bulkmover.v1.NodeAddress
-	(*LogPosition)(nil),             // 7: bulkmover.cluster.v1.LogPosition
-	(*messagepb.GroupRegistry)(nil), // 8: bulkmover.v1.GroupRegistry
+	(*AcknowledgedState)(nil),         // 0: bulkmover.cluster.v1.AcknowledgedState
+	(*LogState)(nil),                  // 1: bulkmover.cluster.v1.LogState
+	(*GroupProgress)(nil),             // 2: bulkmover.cluster.v1.GroupProgress
+	(*GetGroupProgressRequest)(nil),   // 3: bulkmover.cluster.v1.GetGroupProgressRequest
+	nil,                               // 4: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
+	nil,                               // 5: bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntry
+	(*messagepb.NodeAddress)(nil),     // 6: bulkmover.v1.NodeAddress
+	(*LogPosition)(nil),               // 7: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil),   // 8: bulkmover.v1.GroupRegistry
+	(*messagepb.OperationOrigin)(nil), // 9: bulkmover.v1.OperationOrigin
 }
 var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.GroupProgress.acknowledged_states:type_name -> bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
@@ -543,12 +554,13 @@ var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	7, // 2: bulkmover.cluster.v1.GetGroupProgressRequest.log_end:type_name -> bulkmover.cluster.v1.LogPosition
 	8, // 3: bulkmover.cluster.v1.GetGroupProgressRequest.registry:type_name -> bulkmover.v1.GroupRegistry
 	5, // 4: bulkmover.cluster.v1.GetGroupProgressRequest.witnessed_indexes:type_name -> bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntry
-	0, // 5: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 5: bulkmover.cluster.v1.GetGroupProgressRequest.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	0, // 6: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_group_progress_proto_init() }

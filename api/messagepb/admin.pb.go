@@ -782,8 +782,12 @@ type GroupInventory struct {
 	QuarantinedPartitions []string `protobuf:"bytes,90,rep,name=quarantined_partitions,json=quarantinedPartitions,proto3" json:"quarantined_partitions,omitempty"`
 	// A hash of owned_partitions that is present without them, except in cluster version 4's release.
 	OwnershipDigest uint64 `protobuf:"fixed64,91,opt,name=ownership_digest,json=ownershipDigest,proto3" json:"ownership_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The start of the control group whose commands the group accepts; 0 if it accepts those of any.
+	ControlStartId uint64 `protobuf:"fixed64,250,opt,name=control_start_id,json=controlStartId,proto3" json:"control_start_id,omitempty"`
+	// The applied creation, drop or move with the highest ID, among those that name their origin.
+	LatestOrigin  *OperationOrigin `protobuf:"bytes,251,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupInventory) Reset() {
@@ -905,6 +909,20 @@ func (x *GroupInventory) GetOwnershipDigest() uint64 {
 		return x.OwnershipDigest
 	}
 	return 0
+}
+
+func (x *GroupInventory) GetControlStartId() uint64 {
+	if x != nil {
+		return x.ControlStartId
+	}
+	return 0
+}
+
+func (x *GroupInventory) GetLatestOrigin() *OperationOrigin {
+	if x != nil {
+		return x.LatestOrigin
+	}
+	return nil
 }
 
 // GroupRegistry is the copy of the cluster's list of groups that each data group stores. It tells a control group with
@@ -3433,6 +3451,60 @@ func (x *TransferLeaderRequest) GetSequenceNumber() uint64 {
 	return 0
 }
 
+// OperationOrigin names the start of the control group that has allocated the ID of a creation, drop or move. A restored
+// control group can allocate an ID again, but under another start.
+type OperationOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OperationId   uint64                 `protobuf:"varint,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	StartId       uint64                 `protobuf:"fixed64,2,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperationOrigin) Reset() {
+	*x = OperationOrigin{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationOrigin) ProtoMessage() {}
+
+func (x *OperationOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationOrigin.ProtoReflect.Descriptor instead.
+func (*OperationOrigin) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *OperationOrigin) GetOperationId() uint64 {
+	if x != nil {
+		return x.OperationId
+	}
+	return 0
+}
+
+func (x *OperationOrigin) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
 type GroupInventory_OwnedPartition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the creation or the move that made the group the owner.
@@ -3444,7 +3516,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3528,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3567,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3579,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3616,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3628,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3686,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3698,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3795,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
 	"\tconflicts\x18\x15 \x03(\tR\tconflicts\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xd3\a\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xc3\b\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -3739,7 +3811,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	" \x03(\x04R\x0foutgoingMoveIds\x127\n" +
 	"\bregistry\x18\v \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x125\n" +
 	"\x16quarantined_partitions\x18Z \x03(\tR\x15quarantinedPartitions\x12)\n" +
-	"\x10ownership_digest\x18[ \x01(\x06R\x0fownershipDigest\x1aB\n" +
+	"\x10ownership_digest\x18[ \x01(\x06R\x0fownershipDigest\x12)\n" +
+	"\x10control_start_id\x18\xfa\x01 \x01(\x06R\x0econtrolStartId\x12C\n" +
+	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +
@@ -3997,7 +4071,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber*\xe9\x01\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"O\n" +
+	"\x0fOperationOrigin\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\x04R\voperationId\x12\x19\n" +
+	"\bstart_id\x18\x02 \x01(\x06R\astartId*\xe9\x01\n" +
 	"\tMoveState\x12\x1a\n" +
 	"\x16MOVE_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MOVE_STATE_QUEUED\x10\x01\x12\x16\n" +
@@ -4051,7 +4128,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(*Empty)(nil),                         // 1: bulkmover.v1.Empty
@@ -4094,14 +4171,15 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*ReplaceNodeRequest)(nil),            // 38: bulkmover.v1.ReplaceNodeRequest
 	(*RemoveNodeRequest)(nil),             // 39: bulkmover.v1.RemoveNodeRequest
 	(*TransferLeaderRequest)(nil),         // 40: bulkmover.v1.TransferLeaderRequest
-	nil,                                   // 41: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	nil,                                   // 42: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 43: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 44: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 45: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 46: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 47: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                         // 48: bulkmover.v1.Route
+	(*OperationOrigin)(nil),               // 41: bulkmover.v1.OperationOrigin
+	nil,                                   // 42: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 43: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 44: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 45: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 46: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 47: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 48: bulkmover.v1.MoveProgress.Replica
+	(*Route)(nil),                         // 49: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	10, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -4112,80 +4190,81 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	16, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
 	17, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
 	11, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
-	41, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	42, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	42, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	43, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
 	12, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
-	31, // 11: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	44, // 12: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
-	15, // 13: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	14, // 14: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
-	16, // 15: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	17, // 16: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	46, // 17: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 18: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	47, // 19: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	23, // 20: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	24, // 21: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	23, // 22: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	25, // 23: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	31, // 24: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	31, // 25: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	43, // 26: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	45, // 27: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	31, // 28: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	3,  // 29: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	1,  // 30: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	4,  // 31: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	1,  // 32: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	7,  // 33: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	18, // 34: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	19, // 35: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	20, // 36: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	19, // 37: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	33, // 38: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	19, // 39: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	26, // 40: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	27, // 41: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	28, // 42: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	30, // 43: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	27, // 44: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	32, // 45: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	34, // 46: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	37, // 47: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	35, // 48: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	36, // 49: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	38, // 50: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	39, // 51: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	40, // 52: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	48, // 53: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	48, // 54: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	5,  // 55: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	2,  // 56: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	8,  // 57: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	17, // 58: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	17, // 59: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	21, // 60: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 61: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	1,  // 62: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	22, // 63: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	25, // 64: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	25, // 65: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	29, // 66: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	25, // 67: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	25, // 68: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	10, // 69: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 70: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 71: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	10, // 72: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	10, // 73: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 74: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 75: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 76: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	53, // [53:77] is the sub-list for method output_type
-	29, // [29:53] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	41, // 11: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	31, // 12: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
+	45, // 13: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	15, // 14: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	14, // 15: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
+	16, // 16: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	17, // 17: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	47, // 18: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	0,  // 19: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	48, // 20: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	23, // 21: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	24, // 22: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	23, // 23: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	25, // 24: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	31, // 25: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	31, // 26: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	44, // 27: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	46, // 28: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	31, // 29: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	3,  // 30: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	1,  // 31: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	4,  // 32: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	1,  // 33: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	7,  // 34: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	18, // 35: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	19, // 36: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	20, // 37: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	19, // 38: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	33, // 39: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	19, // 40: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	26, // 41: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	27, // 42: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	28, // 43: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	30, // 44: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	27, // 45: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	32, // 46: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	34, // 47: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	37, // 48: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	35, // 49: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	36, // 50: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	38, // 51: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	39, // 52: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	40, // 53: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	49, // 54: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	49, // 55: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	5,  // 56: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	2,  // 57: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	8,  // 58: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	17, // 59: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	17, // 60: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	21, // 61: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 62: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	1,  // 63: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	22, // 64: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	25, // 65: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	25, // 66: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	29, // 67: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	25, // 68: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	25, // 69: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	10, // 70: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 71: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 72: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	10, // 73: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	10, // 74: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 75: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 76: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 77: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	54, // [54:78] is the sub-list for method output_type
+	30, // [30:54] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -4201,7 +4280,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

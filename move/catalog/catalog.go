@@ -86,6 +86,9 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 	if err := c.CheckCommandVersion(command); err != nil {
 		return Effect{}, err
 	}
+	if err := c.checkControlStart(command.GetControlStartId()); err != nil {
+		return Effect{}, err
+	}
 	if len(c.state.SuspendedPartitions) > 0 && IsMoveCommand(command) {
 		if err := c.checkNotSuspended(c.getMovedPartition(command)); err != nil {
 			return Effect{}, err
@@ -95,6 +98,7 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 	if err != nil {
 		return Effect{}, err
 	}
+	c.recordOrigin(command)
 	if effect.IsStoreCommand {
 		store := c.state.Stores[effect.StoreID]
 		store.LastIndex = index
@@ -166,6 +170,8 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 		return Effect{}, nil
 	case *clusterpb.Command_SetClusterVersion:
 		return Effect{}, c.setClusterVersion(kind.SetClusterVersion.GetVersion())
+	case *clusterpb.Command_AdoptControlStart:
+		return Effect{}, c.adoptControlStart(kind.AdoptControlStart)
 	case *clusterpb.Command_ExpectMember:
 		return Effect{}, c.expectMember(kind.ExpectMember)
 	case *clusterpb.Command_ChangeMember:

@@ -18,6 +18,8 @@ func (c *Catalog) GetInventory() *messagepb.GroupInventory {
 		StoreCount:            uint64(len(c.state.Stores)),
 		IncomingMoveIds:       map[string]uint64{},
 		SuspendedPartitions:   slices.Clone(c.state.SuspendedPartitions),
+		ControlStartId:        c.state.ControlStartId,
+		LatestOrigin:          c.state.LatestOrigin,
 		Registry:              c.getRegistryWithoutDataNodes(),
 	}
 	for name, record := range c.state.Partitions {

@@ -209,7 +209,7 @@ func getRequiredBytes(source *clusterpb.StoreReport) uint64 {
 // proposeBeginIncoming adds the move's identity to begin, and starts a session for the store that results.
 func (m *Mover) proposeBeginIncoming(begin *clusterpb.BeginIncoming) {
 	begin.MoveId, begin.Partition, begin.Source, begin.Epoch = m.move.Spec.Id, m.move.Spec.Partition, m.sourceGroup, m.move.Epoch
-	begin.PreservesPreviousMove, begin.PreservesKeptCopy = true, true
+	begin.PreservesPreviousMove, begin.PreservesKeptCopy, begin.OriginStartId = true, true, m.move.Spec.OriginStartId
 	command := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}
 	propose := m.proposeAtDestination
 	if begin.ReversesMoveId != 0 {

@@ -80,7 +80,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			request.Registry, request.WitnessedIndexes = summary.registry, summary.witnessedIndexes
 			request.MayLackEntries = r.peers.getMetadata().Fence != nil || r.proof.mayLackEntries.Load()
 			if r.isWaitingForProof() {
-				request.HighestOperationId = summary.highestOperationID
+				request.HighestOperationId, request.LatestOrigin = summary.highestOperationID, summary.latestOrigin
 			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)

@@ -13,6 +13,7 @@ type logSummary struct {
 	end                *clusterpb.LogPosition
 	nodeIDs            []uint64
 	highestOperationID *uint64
+	latestOrigin       *bulkmoverpb.OperationOrigin
 	registry           *bulkmoverpb.GroupRegistry
 	witnessedIndexes   map[uint64]uint64
 }
@@ -36,10 +37,11 @@ func (r *Replica) summarizeLog(previous logSummary) logSummary {
 		nodeIDs = append(nodeIDs, member.NodeId)
 	}
 	slices.Sort(nodeIDs)
+	inventory := replayed.GetInventory()
 	return logSummary{
 		end: &clusterpb.LogPosition{Index: lastIndex, Term: lastTerm}, nodeIDs: slices.Compact(nodeIDs),
-		highestOperationID: new(replayed.GetInventory().HighestOperationId),
-		registry:           replayed.GetRegistry(), witnessedIndexes: replayed.GetWitnessedIndexes(),
+		highestOperationID: &inventory.HighestOperationId, latestOrigin: inventory.LatestOrigin,
+		registry: replayed.GetRegistry(), witnessedIndexes: replayed.GetWitnessedIndexes(),
 	}
 }
 

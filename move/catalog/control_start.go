@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+)
+
+// A control group that is restored or rebuilt has forgotten its later commands and IDs, so each such start has an ID.
+//
+//   - Once a catalog has adopted a start, it applies no command of another one. An inventory that shows the adoption
+//     therefore has the effect of every command that an earlier start will ever have applied.
+//   - Each operation names the start that has allocated its ID, so an inventory also exposes an ID that was used twice.
+//
+// Start IDs are only compared for equality, so no clock orders them. See journal/control-starts.md.
+
+// checkControlStart returns a retryable refusal for a command that the start with senderStartID may not send.
+func (c *Catalog) checkControlStart(senderStartID uint64) error {
+	if adoptedID := c.state.ControlStartId; senderStartID != 0 && adoptedID != 0 && senderStartID != adoptedID {
+		return messagepb.NewUnavailable("the command is from start %x of the control group, and the group has adopted start %x",
+			senderStartID, adoptedID)
+	}
+	return nil
+}
+
+func (c *Catalog) adoptControlStart(command *clusterpb.AdoptControlStart) error {
+	switch adoptedID := c.state.ControlStartId; {
+	case command.GetStartId() == 0:
+		return messagepb.NewInvalid("start_id is 0")
+	case adoptedID != command.PreviousStartId && adoptedID != command.StartId:
+		return messagepb.NewUnavailable("previous_start_id is %x, and the group has adopted start %x", command.PreviousStartId, adoptedID)
+	}
+	c.state.ControlStartId = command.StartId
+	return nil
+}
+
+// recordOrigin takes an accepted command. It replaces latest_origin, which inventories share, and never modifies it.
+func (c *Catalog) recordOrigin(command *clusterpb.Command) {
+	if id, startID := getOrigin(command); startID != 0 && id > c.state.LatestOrigin.GetOperationId() {
+		c.state.LatestOrigin = &messagepb.OperationOrigin{OperationId: id, StartId: startID}
+	}
+}
+
+// getOrigin returns a startID of 0 unless command names the origin of its operation.
+func getOrigin(command *clusterpb.Command) (operationID, startID uint64) {
+	switch kind := command.GetKind().(type) {
+	case *clusterpb.Command_CreatePartition:
+		return kind.CreatePartition.GetId(), kind.CreatePartition.GetOriginStartId()
+	case *clusterpb.Command_DropPartition:
+		return kind.DropPartition.GetId(), kind.DropPartition.GetOriginStartId()
+	case *clusterpb.Command_PutMove:
+		return kind.PutMove.GetId(), kind.PutMove.GetOriginStartId()
+	case *clusterpb.Command_AbortMove:
+		return kind.AbortMove.GetSpec().GetId(), kind.AbortMove.GetSpec().GetOriginStartId()
+	case *clusterpb.Command_BeginIncoming:
+		return kind.BeginIncoming.GetMoveId(), kind.BeginIncoming.GetOriginStartId()
+	}
+	return 0, 0
+}
