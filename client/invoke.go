@@ -30,6 +30,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.KV_Delete_FullMethodName:           kindIdentifiedWrite,
 	bulkmoverpb.KV_CompareAndSwap_FullMethodName:   kindIdentifiedWrite,
 	bulkmoverpb.KV_Batch_FullMethodName:            kindIdentifiedWrite,
+	bulkmoverpb.KV_ConditionalBatch_FullMethodName: kindIdentifiedWrite,
 	bulkmoverpb.KV_AdvanceFence_FullMethodName:     kindIdempotentWrite,
 
 	bulkmoverpb.Directory_Lookup_FullMethodName:          kindRead,

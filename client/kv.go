@@ -55,6 +55,15 @@ func (c *Client) Batch(ctx context.Context, partition string, mutations []*bulkm
 	return err
 }
 
+// ConditionalBatch is Batch if all of conditions hold, and reports whether they did. Otherwise it changes nothing.
+func (c *Client) ConditionalBatch(
+	ctx context.Context, partition string, conditions []*bulkmoverpb.Condition, mutations []*bulkmoverpb.Mutation,
+) (bool, error) {
+	response, err := bulkmoverpb.NewKVClient(c).ConditionalBatch(ctx,
+		&bulkmoverpb.ConditionalBatchRequest{Partition: partition, Conditions: conditions, Mutations: mutations})
+	return response.GetApplied(), err
+}
+
 // Scan returns one page of records in key order.
 func (c *Client) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	return bulkmoverpb.NewKVClient(c).Scan(ctx, request)

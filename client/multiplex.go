@@ -21,6 +21,7 @@ var multiplexedMethods = map[string]multiplex.Method{
 	bulkmoverpb.KV_MultiGet_FullMethodName:         bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET,
 	bulkmoverpb.KV_Scan_FullMethodName:             bulkmoverpb.CallBatch_Call_METHOD_SCAN,
 	bulkmoverpb.KV_Batch_FullMethodName:            bulkmoverpb.CallBatch_Call_METHOD_BATCH,
+	bulkmoverpb.KV_ConditionalBatch_FullMethodName: bulkmoverpb.CallBatch_Call_METHOD_CONDITIONAL_BATCH,
 	bulkmoverpb.KV_Put_FullMethodName:              bulkmoverpb.CallBatch_Call_METHOD_PUT,
 	bulkmoverpb.KV_Delete_FullMethodName:           bulkmoverpb.CallBatch_Call_METHOD_DELETE,
 	bulkmoverpb.KV_CompareAndSwap_FullMethodName:   bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP,
@@ -46,6 +47,8 @@ func isLikelyLarge(request any) bool {
 	switch request := request.(type) {
 	case *bulkmoverpb.BatchRequest:
 		return len(request.Mutations) > multiplex.MaxCallKeys
+	case *bulkmoverpb.ConditionalBatchRequest:
+		return len(request.Mutations)+len(request.Conditions) > multiplex.MaxCallKeys
 	case *bulkmoverpb.MultiGetRequest:
 		return len(request.Keys) > multiplex.MaxCallKeys
 	case *bulkmoverpb.ScanRequest:

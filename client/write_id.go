@@ -87,6 +87,10 @@ func copyWithWriteID(request any, id *bulkmoverpb.WriteID) any {
 			Partition: r.Partition, Key: r.Key, ExpectedValue: r.ExpectedValue, ExpectedAbsent: r.ExpectedAbsent,
 			Value: r.Value, WriteId: id,
 		}
+	case *bulkmoverpb.ConditionalBatchRequest:
+		return &bulkmoverpb.ConditionalBatchRequest{
+			Partition: r.Partition, Mutations: r.Mutations, Conditions: r.Conditions, WriteId: id,
+		}
 	default:
 		batch := request.(*bulkmoverpb.BatchRequest)
 		return &bulkmoverpb.BatchRequest{

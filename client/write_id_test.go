@@ -156,6 +156,9 @@ func TestCopyOfAWriteHasEveryField(t *testing.T) {
 		&bulkmoverpb.PutRequest{WriteId: id}, &bulkmoverpb.DeleteRequest{WriteId: id},
 		&bulkmoverpb.CompareAndSwapRequest{WriteId: id},
 		&bulkmoverpb.BatchRequest{WriteId: id, Mutations: []*bulkmoverpb.Mutation{{}}},
+		&bulkmoverpb.ConditionalBatchRequest{
+			WriteId: id, Mutations: []*bulkmoverpb.Mutation{{}}, Conditions: []*bulkmoverpb.Condition{{}},
+		},
 	} {
 		message := request.ProtoReflect()
 		for index := range message.Descriptor().Fields().Len() {

@@ -100,6 +100,7 @@ const CallBatch_Call_METHOD_GET_WRITE_POSITION = messagepb.CallBatch_Call_METHOD
 const CallBatch_Call_METHOD_MULTI_GET = messagepb.CallBatch_Call_METHOD_MULTI_GET
 const CallBatch_Call_METHOD_SCAN = messagepb.CallBatch_Call_METHOD_SCAN
 const CallBatch_Call_METHOD_BATCH = messagepb.CallBatch_Call_METHOD_BATCH
+const CallBatch_Call_METHOD_CONDITIONAL_BATCH = messagepb.CallBatch_Call_METHOD_CONDITIONAL_BATCH
 
 var CallBatch_Call_Method_name = messagepb.CallBatch_Call_Method_name
 var CallBatch_Call_Method_value = messagepb.CallBatch_Call_Method_value
@@ -132,6 +133,9 @@ type MultiGetResponse = messagepb.MultiGetResponse
 type PutRequest = messagepb.PutRequest
 type DeleteRequest = messagepb.DeleteRequest
 type BatchRequest = messagepb.BatchRequest
+type Condition = messagepb.Condition
+type ConditionalBatchRequest = messagepb.ConditionalBatchRequest
+type ConditionalBatchResponse = messagepb.ConditionalBatchResponse
 type AdvanceFenceRequest = messagepb.AdvanceFenceRequest
 type AdvanceFenceResponse = messagepb.AdvanceFenceResponse
 type WriteResponse = messagepb.WriteResponse

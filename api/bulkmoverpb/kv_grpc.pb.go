@@ -25,6 +25,7 @@ const (
 	KV_Delete_FullMethodName           = "/bulkmover.v1.KV/Delete"
 	KV_CompareAndSwap_FullMethodName   = "/bulkmover.v1.KV/CompareAndSwap"
 	KV_Batch_FullMethodName            = "/bulkmover.v1.KV/Batch"
+	KV_ConditionalBatch_FullMethodName = "/bulkmover.v1.KV/ConditionalBatch"
 	KV_AdvanceFence_FullMethodName     = "/bulkmover.v1.KV/AdvanceFence"
 	KV_GetWritePosition_FullMethodName = "/bulkmover.v1.KV/GetWritePosition"
 	KV_Scan_FullMethodName             = "/bulkmover.v1.KV/Scan"
@@ -51,6 +52,8 @@ type KVClient interface {
 	CompareAndSwap(ctx context.Context, in *CompareAndSwapRequest, opts ...grpc.CallOption) (*CompareAndSwapResponse, error)
 	// Batch applies all of its mutations, in order, or none.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// ConditionalBatch is a Batch that applies only if all of its conditions hold. It needs cluster version 5.
+	ConditionalBatch(ctx context.Context, in *ConditionalBatchRequest, opts ...grpc.CallOption) (*ConditionalBatchResponse, error)
 	// AdvanceFence gives the partition a new fence. Once it has returned, no batch that carries an earlier
 	// fence applies, however long that batch is delayed. It changes no record, and may be repeated.
 	AdvanceFence(ctx context.Context, in *AdvanceFenceRequest, opts ...grpc.CallOption) (*AdvanceFenceResponse, error)
@@ -137,6 +140,16 @@ func (c *kVClient) Batch(ctx context.Context, in *BatchRequest, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, KV_Batch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) ConditionalBatch(ctx context.Context, in *ConditionalBatchRequest, opts ...grpc.CallOption) (*ConditionalBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConditionalBatchResponse)
+	err := c.cc.Invoke(ctx, KV_ConditionalBatch_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -242,6 +255,8 @@ type KVServer interface {
 	CompareAndSwap(context.Context, *CompareAndSwapRequest) (*CompareAndSwapResponse, error)
 	// Batch applies all of its mutations, in order, or none.
 	Batch(context.Context, *BatchRequest) (*WriteResponse, error)
+	// ConditionalBatch is a Batch that applies only if all of its conditions hold. It needs cluster version 5.
+	ConditionalBatch(context.Context, *ConditionalBatchRequest) (*ConditionalBatchResponse, error)
 	// AdvanceFence gives the partition a new fence. Once it has returned, no batch that carries an earlier
 	// fence applies, however long that batch is delayed. It changes no record, and may be repeated.
 	AdvanceFence(context.Context, *AdvanceFenceRequest) (*AdvanceFenceResponse, error)
@@ -291,6 +306,9 @@ func (UnimplementedKVServer) CompareAndSwap(context.Context, *CompareAndSwapRequ
 }
 func (UnimplementedKVServer) Batch(context.Context, *BatchRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
+}
+func (UnimplementedKVServer) ConditionalBatch(context.Context, *ConditionalBatchRequest) (*ConditionalBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConditionalBatch not implemented")
 }
 func (UnimplementedKVServer) AdvanceFence(context.Context, *AdvanceFenceRequest) (*AdvanceFenceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdvanceFence not implemented")
@@ -441,6 +459,24 @@ func _KV_Batch_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KVServer).Batch(ctx, req.(*BatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_ConditionalBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConditionalBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).ConditionalBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_ConditionalBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).ConditionalBatch(ctx, req.(*ConditionalBatchRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -608,6 +644,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Batch",
 			Handler:    _KV_Batch_Handler,
+		},
+		{
+			MethodName: "ConditionalBatch",
+			Handler:    _KV_ConditionalBatch_Handler,
 		},
 		{
 			MethodName: "AdvanceFence",

@@ -40,6 +40,8 @@ func ValidateRequest(request any) (partition string, err error) {
 		if size := len(request.GetFence()); size != 0 && size != FenceBytes {
 			err = NewInvalid("fence is %d bytes; AdvanceFence returns %d", size, FenceBytes)
 		}
+	case *ConditionalBatchRequest:
+		partition, err = request.GetPartition(), validateConditionalBatch(request)
 	case *AdvanceFenceRequest:
 		partition = request.GetPartition()
 		if limit := MaxFenceHold.Milliseconds(); int64(request.GetHoldMs()) > limit {
@@ -87,6 +89,32 @@ func validateKeys(keys [][]byte) error {
 	return nil
 }
 
+func validateConditionalBatch(request *ConditionalBatchRequest) error {
+	if len(request.GetMutations())+len(request.GetConditions()) > MaxBatchKeys {
+		return NewInvalid("batch has more mutations and conditions than the limit of %d", MaxBatchKeys)
+	}
+	if err := ValidateMutations(request.GetMutations()); err != nil {
+		return err
+	}
+	totalBytes := 0
+	for _, mutation := range request.Mutations {
+		totalBytes += len(mutation.Key) + len(mutation.Value)
+	}
+	for _, condition := range request.Conditions {
+		if err := ValidateRecord(condition.GetKey(), condition.GetExpectedValue()); err != nil {
+			return err
+		}
+		if condition.ExpectedAbsent && len(condition.ExpectedValue) > 0 {
+			return NewInvalid("the condition on key %.64q has both expected_absent and an expected_value", condition.Key)
+		}
+		totalBytes += len(condition.Key) + len(condition.ExpectedValue)
+	}
+	if totalBytes > MaxBatchBytes {
+		return NewInvalid("batch is %d bytes with its conditions; the limit is %d", totalBytes, MaxBatchBytes)
+	}
+	return nil
+}
+
 func validateScanBounds(request *ScanRequest) error {
 	// The successor of the longest key, which can start a page, is one byte longer.
 	const maxBoundBytes = MaxKeyBytes + 1
@@ -97,7 +125,7 @@ func validateScanBounds(request *ScanRequest) error {
 	return nil
 }
 
-// TruncateExcessElements cuts an encoded BatchRequest, MultiGetRequest or CallBatch after the first
+// TruncateExcessElements cuts an encoded batch request, MultiGetRequest or CallBatch after the first
 // element over its limit, so that it is still refused. Decoding all of a message of empty elements would
 // take 50 times its size in memory. Any other message is returned whole.
 func TruncateExcessElements(encoded []byte, message any) []byte {
@@ -112,10 +140,12 @@ func CountElements(encoded []byte, message any) int {
 }
 
 func scanElements(encoded []byte, message any) (truncated []byte, count int) {
-	const elementField = 2 // mutations, keys or calls
-	maxCount := MaxBatchKeys
+	const elementField, conditionsField = 2, 3 // The elements are mutations, keys or calls.
+	maxCount, lastField := MaxBatchKeys, protowire.Number(elementField)
 	switch message.(type) {
 	case *BatchRequest, *MultiGetRequest:
+	case *ConditionalBatchRequest:
+		lastField = conditionsField
 	case *CallBatch:
 		maxCount = MaxMultiplexedCalls
 	default:
@@ -126,7 +156,7 @@ func scanElements(encoded []byte, message any) (truncated []byte, count int) {
 		if length < 0 {
 			break // The decoder reports the error.
 		}
-		if offset += length; number == elementField && wireType == protowire.BytesType {
+		if offset += length; number >= elementField && number <= lastField && wireType == protowire.BytesType {
 			if count++; count > maxCount {
 				return encoded[:offset], count
 			}

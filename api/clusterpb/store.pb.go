@@ -1107,8 +1107,10 @@ type Write struct {
 	// With id, the store only returns the result that it keeps for id. Without such a result, the write counts as not
 	// applied, and id stays unused.
 	IsResultLookup bool `protobuf:"varint,7,opt,name=is_result_lookup,json=isResultLookup,proto3" json:"is_result_lookup,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Further conditions, which must all be met too. They need cluster version 5.
+	BatchConditions []*Write_Condition `protobuf:"bytes,400,rep,name=batch_conditions,json=batchConditions,proto3" json:"batch_conditions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -1188,6 +1190,13 @@ func (x *Write) GetIsResultLookup() bool {
 		return x.IsResultLookup
 	}
 	return false
+}
+
+func (x *Write) GetBatchConditions() []*Write_Condition {
+	if x != nil {
+		return x.BatchConditions
+	}
+	return nil
 }
 
 type Write_Condition struct {
@@ -1344,7 +1353,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\amove_id\x18\t \x01(\x04R\x06moveId\"|\n" +
 	"\bTransfer\x123\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x1b.bulkmover.cluster.v1.ChunkR\x06chunks\x12;\n" +
-	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\x9f\x03\n" +
+	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xf2\x03\n" +
 	"\x05Write\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12C\n" +
@@ -1352,7 +1361,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\fR\x05fence\x12%\n" +
 	"\x02id\x18\x05 \x01(\v2\x15.bulkmover.v1.WriteIDR\x02id\x12'\n" +
 	"\x0fgeneration_size\x18\x06 \x01(\rR\x0egenerationSize\x12(\n" +
-	"\x10is_result_lookup\x18\a \x01(\bR\x0eisResultLookup\x1am\n" +
+	"\x10is_result_lookup\x18\a \x01(\bR\x0eisResultLookup\x12Q\n" +
+	"\x10batch_conditions\x18\x90\x03 \x03(\v2%.bulkmover.cluster.v1.Write.ConditionR\x0fbatchConditions\x1am\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eexpected_value\x18\x02 \x01(\fR\rexpectedValue\x12'\n" +
@@ -1414,11 +1424,12 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	15, // 20: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
 	14, // 21: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
 	16, // 22: bulkmover.cluster.v1.Write.id:type_name -> bulkmover.v1.WriteID
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 23: bulkmover.cluster.v1.Write.batch_conditions:type_name -> bulkmover.cluster.v1.Write.Condition
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }

@@ -33,20 +33,22 @@ const (
 	CallBatch_Call_METHOD_MULTI_GET          CallBatch_Call_Method = 6
 	CallBatch_Call_METHOD_SCAN               CallBatch_Call_Method = 7
 	CallBatch_Call_METHOD_BATCH              CallBatch_Call_Method = 8
+	CallBatch_Call_METHOD_CONDITIONAL_BATCH  CallBatch_Call_Method = 400
 )
 
 // Enum value maps for CallBatch_Call_Method.
 var (
 	CallBatch_Call_Method_name = map[int32]string{
-		0: "METHOD_UNSPECIFIED",
-		1: "METHOD_GET",
-		2: "METHOD_PUT",
-		3: "METHOD_DELETE",
-		4: "METHOD_COMPARE_AND_SWAP",
-		5: "METHOD_GET_WRITE_POSITION",
-		6: "METHOD_MULTI_GET",
-		7: "METHOD_SCAN",
-		8: "METHOD_BATCH",
+		0:   "METHOD_UNSPECIFIED",
+		1:   "METHOD_GET",
+		2:   "METHOD_PUT",
+		3:   "METHOD_DELETE",
+		4:   "METHOD_COMPARE_AND_SWAP",
+		5:   "METHOD_GET_WRITE_POSITION",
+		6:   "METHOD_MULTI_GET",
+		7:   "METHOD_SCAN",
+		8:   "METHOD_BATCH",
+		400: "METHOD_CONDITIONAL_BATCH",
 	}
 	CallBatch_Call_Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":        0,
@@ -58,6 +60,7 @@ var (
 		"METHOD_MULTI_GET":          6,
 		"METHOD_SCAN":               7,
 		"METHOD_BATCH":              8,
+		"METHOD_CONDITIONAL_BATCH":  400,
 	}
 )
 
@@ -85,7 +88,7 @@ func (x CallBatch_Call_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CallBatch_Call_Method.Descriptor instead.
 func (CallBatch_Call_Method) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24, 0, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27, 0, 0}
 }
 
 type Refusal_Reason int32
@@ -164,7 +167,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{26, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Record struct {
@@ -836,6 +839,199 @@ func (x *BatchRequest) GetWriteId() *WriteID {
 	return nil
 }
 
+// Condition is the expected state of a key before a ConditionalBatch.
+type Condition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ExpectedValue []byte                 `protobuf:"bytes,2,opt,name=expected_value,json=expectedValue,proto3" json:"expected_value,omitempty"`
+	// When set, the key must not exist; expected_value must be empty.
+	ExpectedAbsent bool `protobuf:"varint,3,opt,name=expected_absent,json=expectedAbsent,proto3" json:"expected_absent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Condition) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Condition) GetExpectedValue() []byte {
+	if x != nil {
+		return x.ExpectedValue
+	}
+	return nil
+}
+
+func (x *Condition) GetExpectedAbsent() bool {
+	if x != nil {
+		return x.ExpectedAbsent
+	}
+	return false
+}
+
+type ConditionalBatchRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Mutations []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// On any keys of the partition. They count towards the limits of a batch, as mutations do.
+	Conditions    []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	WriteId       *WriteID     `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionalBatchRequest) Reset() {
+	*x = ConditionalBatchRequest{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionalBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionalBatchRequest) ProtoMessage() {}
+
+func (x *ConditionalBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionalBatchRequest.ProtoReflect.Descriptor instead.
+func (*ConditionalBatchRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ConditionalBatchRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *ConditionalBatchRequest) GetMutations() []*Mutation {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
+func (x *ConditionalBatchRequest) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *ConditionalBatchRequest) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+type ConditionalBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if a condition did not hold. No record has changed then.
+	Applied bool   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// For the WriteID of a later write.
+	WritePosition uint64 `protobuf:"varint,3,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionalBatchResponse) Reset() {
+	*x = ConditionalBatchResponse{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionalBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionalBatchResponse) ProtoMessage() {}
+
+func (x *ConditionalBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionalBatchResponse.ProtoReflect.Descriptor instead.
+func (*ConditionalBatchResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConditionalBatchResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *ConditionalBatchResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ConditionalBatchResponse) GetWritePosition() uint64 {
+	if x != nil {
+		return x.WritePosition
+	}
+	return 0
+}
+
 type AdvanceFenceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -851,7 +1047,7 @@ type AdvanceFenceRequest struct {
 
 func (x *AdvanceFenceRequest) Reset() {
 	*x = AdvanceFenceRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1059,7 @@ func (x *AdvanceFenceRequest) String() string {
 func (*AdvanceFenceRequest) ProtoMessage() {}
 
 func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1072,7 @@ func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFenceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceFenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdvanceFenceRequest) GetPartition() string {
@@ -910,7 +1106,7 @@ type AdvanceFenceResponse struct {
 
 func (x *AdvanceFenceResponse) Reset() {
 	*x = AdvanceFenceResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1118,7 @@ func (x *AdvanceFenceResponse) String() string {
 func (*AdvanceFenceResponse) ProtoMessage() {}
 
 func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1131,7 @@ func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFenceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceFenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdvanceFenceResponse) GetFence() []byte {
@@ -960,7 +1156,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1168,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1181,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
@@ -1024,7 +1220,7 @@ type CompareAndSwapRequest struct {
 
 func (x *CompareAndSwapRequest) Reset() {
 	*x = CompareAndSwapRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1232,7 @@ func (x *CompareAndSwapRequest) String() string {
 func (*CompareAndSwapRequest) ProtoMessage() {}
 
 func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1245,7 @@ func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompareAndSwapRequest) GetPartition() string {
@@ -1106,7 +1302,7 @@ type CompareAndSwapResponse struct {
 
 func (x *CompareAndSwapResponse) Reset() {
 	*x = CompareAndSwapResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1314,7 @@ func (x *CompareAndSwapResponse) String() string {
 func (*CompareAndSwapResponse) ProtoMessage() {}
 
 func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1327,7 @@ func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapResponse.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CompareAndSwapResponse) GetSwapped() bool {
@@ -1170,7 +1366,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1378,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1391,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanRequest) GetPartition() string {
@@ -1245,7 +1441,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1453,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1466,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanResponse) GetRecords() []*Record {
@@ -1305,7 +1501,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1513,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1526,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenSnapshotRequest) GetPartition() string {
@@ -1362,7 +1558,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1570,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1583,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshotToken() []byte {
@@ -1428,7 +1624,7 @@ type ScanSnapshotRequest struct {
 
 func (x *ScanSnapshotRequest) Reset() {
 	*x = ScanSnapshotRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1636,7 @@ func (x *ScanSnapshotRequest) String() string {
 func (*ScanSnapshotRequest) ProtoMessage() {}
 
 func (x *ScanSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1649,7 @@ func (x *ScanSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ScanSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanSnapshotRequest) GetSnapshotToken() []byte {
@@ -1480,7 +1676,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1688,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1701,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotRequest) GetPartition() string {
@@ -1530,7 +1726,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1738,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1751,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 type CallBatch struct {
@@ -1570,7 +1766,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1778,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1791,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CallBatch) GetTimeoutMs() uint32 {
@@ -1621,7 +1817,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1829,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1842,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResultBatch) GetResults() []*ResultBatch_Result {
@@ -1677,7 +1873,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1885,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1898,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1771,7 +1967,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1979,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1992,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -1847,7 +2043,7 @@ type CallBatch_Call struct {
 
 func (x *CallBatch_Call) Reset() {
 	*x = CallBatch_Call{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2055,7 @@ func (x *CallBatch_Call) String() string {
 func (*CallBatch_Call) ProtoMessage() {}
 
 func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2068,7 @@ func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch_Call.ProtoReflect.Descriptor instead.
 func (*CallBatch_Call) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *CallBatch_Call) GetId() uint64 {
@@ -1913,7 +2109,7 @@ type ResultBatch_Result struct {
 
 func (x *ResultBatch_Result) Reset() {
 	*x = ResultBatch_Result{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2121,7 @@ func (x *ResultBatch_Result) String() string {
 func (*ResultBatch_Result) ProtoMessage() {}
 
 func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2134,7 @@ func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch_Result.ProtoReflect.Descriptor instead.
 func (*ResultBatch_Result) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{25, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *ResultBatch_Result) GetId() uint64 {
@@ -2015,7 +2211,22 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\fR\x05fence\x120\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"i\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"m\n" +
+	"\tCondition\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
+	"\x0eexpected_value\x18\x02 \x01(\fR\rexpectedValue\x12'\n" +
+	"\x0fexpected_absent\x18\x03 \x01(\bR\x0eexpectedAbsent\"\xd8\x01\n" +
+	"\x17ConditionalBatchRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
+	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x127\n" +
+	"\n" +
+	"conditions\x18\x03 \x03(\v2\x17.bulkmover.v1.ConditionR\n" +
+	"conditions\x120\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"u\n" +
+	"\x18ConditionalBatchResponse\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
+	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"i\n" +
 	"\x13AdvanceFenceRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x17\n" +
 	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1b\n" +
@@ -2061,15 +2272,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x0fSnapshotRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12%\n" +
 	"\x0esnapshot_token\x18\x02 \x01(\fR\rsnapshotToken\"\x12\n" +
-	"\x10SnapshotResponse\"\x99\x03\n" +
+	"\x10SnapshotResponse\"\xb8\x03\n" +
 	"\tCallBatch\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x122\n" +
-	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x1a\xb8\x02\n" +
+	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x1a\xd7\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x06method\x18\x02 \x01(\x0e2#.bulkmover.v1.CallBatch.Call.MethodR\x06method\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\fR\arequest\"\xc8\x01\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\"\xe7\x01\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2081,7 +2292,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x19METHOD_GET_WRITE_POSITION\x10\x05\x12\x14\n" +
 	"\x10METHOD_MULTI_GET\x10\x06\x12\x0f\n" +
 	"\vMETHOD_SCAN\x10\a\x12\x10\n" +
-	"\fMETHOD_BATCH\x10\b\"\xbe\x01\n" +
+	"\fMETHOD_BATCH\x10\b\x12\x1d\n" +
+	"\x18METHOD_CONDITIONAL_BATCH\x10\x90\x03\"\xbe\x01\n" +
 	"\vResultBatch\x12:\n" +
 	"\aresults\x18\x01 \x03(\v2 .bulkmover.v1.ResultBatch.ResultR\aresults\x1as\n" +
 	"\x06Result\x12\x0e\n" +
@@ -2117,14 +2329,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds2\xb2\b\n" +
+	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds2\x95\t\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +
 	"\x03Put\x12\x18.bulkmover.v1.PutRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12B\n" +
 	"\x06Delete\x12\x1b.bulkmover.v1.DeleteRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12[\n" +
 	"\x0eCompareAndSwap\x12#.bulkmover.v1.CompareAndSwapRequest\x1a$.bulkmover.v1.CompareAndSwapResponse\x12@\n" +
-	"\x05Batch\x12\x1a.bulkmover.v1.BatchRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12U\n" +
+	"\x05Batch\x12\x1a.bulkmover.v1.BatchRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12a\n" +
+	"\x10ConditionalBatch\x12%.bulkmover.v1.ConditionalBatchRequest\x1a&.bulkmover.v1.ConditionalBatchResponse\x12U\n" +
 	"\fAdvanceFence\x12!.bulkmover.v1.AdvanceFenceRequest\x1a\".bulkmover.v1.AdvanceFenceResponse\x12a\n" +
 	"\x10GetWritePosition\x12%.bulkmover.v1.GetWritePositionRequest\x1a&.bulkmover.v1.GetWritePositionResponse\x12=\n" +
 	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12U\n" +
@@ -2147,7 +2360,7 @@ func file_bulkmoverpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(CallBatch_Call_Method)(0),       // 0: bulkmover.v1.CallBatch.Call.Method
 	(Refusal_Reason)(0),              // 1: bulkmover.v1.Refusal.Reason
@@ -2163,24 +2376,27 @@ var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(*PutRequest)(nil),               // 11: bulkmover.v1.PutRequest
 	(*DeleteRequest)(nil),            // 12: bulkmover.v1.DeleteRequest
 	(*BatchRequest)(nil),             // 13: bulkmover.v1.BatchRequest
-	(*AdvanceFenceRequest)(nil),      // 14: bulkmover.v1.AdvanceFenceRequest
-	(*AdvanceFenceResponse)(nil),     // 15: bulkmover.v1.AdvanceFenceResponse
-	(*WriteResponse)(nil),            // 16: bulkmover.v1.WriteResponse
-	(*CompareAndSwapRequest)(nil),    // 17: bulkmover.v1.CompareAndSwapRequest
-	(*CompareAndSwapResponse)(nil),   // 18: bulkmover.v1.CompareAndSwapResponse
-	(*ScanRequest)(nil),              // 19: bulkmover.v1.ScanRequest
-	(*ScanResponse)(nil),             // 20: bulkmover.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),      // 21: bulkmover.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),     // 22: bulkmover.v1.OpenSnapshotResponse
-	(*ScanSnapshotRequest)(nil),      // 23: bulkmover.v1.ScanSnapshotRequest
-	(*SnapshotRequest)(nil),          // 24: bulkmover.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),         // 25: bulkmover.v1.SnapshotResponse
-	(*CallBatch)(nil),                // 26: bulkmover.v1.CallBatch
-	(*ResultBatch)(nil),              // 27: bulkmover.v1.ResultBatch
-	(*Refusal)(nil),                  // 28: bulkmover.v1.Refusal
-	(*Route)(nil),                    // 29: bulkmover.v1.Route
-	(*CallBatch_Call)(nil),           // 30: bulkmover.v1.CallBatch.Call
-	(*ResultBatch_Result)(nil),       // 31: bulkmover.v1.ResultBatch.Result
+	(*Condition)(nil),                // 14: bulkmover.v1.Condition
+	(*ConditionalBatchRequest)(nil),  // 15: bulkmover.v1.ConditionalBatchRequest
+	(*ConditionalBatchResponse)(nil), // 16: bulkmover.v1.ConditionalBatchResponse
+	(*AdvanceFenceRequest)(nil),      // 17: bulkmover.v1.AdvanceFenceRequest
+	(*AdvanceFenceResponse)(nil),     // 18: bulkmover.v1.AdvanceFenceResponse
+	(*WriteResponse)(nil),            // 19: bulkmover.v1.WriteResponse
+	(*CompareAndSwapRequest)(nil),    // 20: bulkmover.v1.CompareAndSwapRequest
+	(*CompareAndSwapResponse)(nil),   // 21: bulkmover.v1.CompareAndSwapResponse
+	(*ScanRequest)(nil),              // 22: bulkmover.v1.ScanRequest
+	(*ScanResponse)(nil),             // 23: bulkmover.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),      // 24: bulkmover.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),     // 25: bulkmover.v1.OpenSnapshotResponse
+	(*ScanSnapshotRequest)(nil),      // 26: bulkmover.v1.ScanSnapshotRequest
+	(*SnapshotRequest)(nil),          // 27: bulkmover.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),         // 28: bulkmover.v1.SnapshotResponse
+	(*CallBatch)(nil),                // 29: bulkmover.v1.CallBatch
+	(*ResultBatch)(nil),              // 30: bulkmover.v1.ResultBatch
+	(*Refusal)(nil),                  // 31: bulkmover.v1.Refusal
+	(*Route)(nil),                    // 32: bulkmover.v1.Route
+	(*CallBatch_Call)(nil),           // 33: bulkmover.v1.CallBatch.Call
+	(*ResultBatch_Result)(nil),       // 34: bulkmover.v1.ResultBatch.Result
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
 	8,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
@@ -2188,47 +2404,52 @@ var file_bulkmoverpb_kv_proto_depIdxs = []int32{
 	4,  // 2: bulkmover.v1.DeleteRequest.write_id:type_name -> bulkmover.v1.WriteID
 	3,  // 3: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
 	4,  // 4: bulkmover.v1.BatchRequest.write_id:type_name -> bulkmover.v1.WriteID
-	4,  // 5: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
-	2,  // 6: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	19, // 7: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
-	30, // 8: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
-	31, // 9: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
-	1,  // 10: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	29, // 11: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
-	0,  // 12: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
-	7,  // 13: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
-	9,  // 14: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
-	11, // 15: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
-	12, // 16: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	17, // 17: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
-	13, // 18: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	14, // 19: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
-	5,  // 20: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
-	19, // 21: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	21, // 22: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
-	23, // 23: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
-	24, // 24: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
-	24, // 25: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
-	26, // 26: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
-	8,  // 27: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	10, // 28: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	16, // 29: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	16, // 30: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	18, // 31: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	16, // 32: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	15, // 33: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
-	6,  // 34: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
-	20, // 35: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	22, // 36: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
-	20, // 37: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
-	25, // 38: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
-	25, // 39: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
-	27, // 40: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
-	27, // [27:41] is the sub-list for method output_type
-	13, // [13:27] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 5: bulkmover.v1.ConditionalBatchRequest.mutations:type_name -> bulkmover.v1.Mutation
+	14, // 6: bulkmover.v1.ConditionalBatchRequest.conditions:type_name -> bulkmover.v1.Condition
+	4,  // 7: bulkmover.v1.ConditionalBatchRequest.write_id:type_name -> bulkmover.v1.WriteID
+	4,  // 8: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
+	2,  // 9: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
+	22, // 10: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
+	33, // 11: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	34, // 12: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	1,  // 13: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
+	32, // 14: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	0,  // 15: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
+	7,  // 16: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
+	9,  // 17: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
+	11, // 18: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
+	12, // 19: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
+	20, // 20: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	13, // 21: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
+	15, // 22: bulkmover.v1.KV.ConditionalBatch:input_type -> bulkmover.v1.ConditionalBatchRequest
+	17, // 23: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
+	5,  // 24: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
+	22, // 25: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	24, // 26: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
+	26, // 27: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
+	27, // 28: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	27, // 29: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	29, // 30: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	8,  // 31: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	10, // 32: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	19, // 33: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	19, // 34: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	21, // 35: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	19, // 36: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	16, // 37: bulkmover.v1.KV.ConditionalBatch:output_type -> bulkmover.v1.ConditionalBatchResponse
+	18, // 38: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
+	6,  // 39: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
+	23, // 40: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	25, // 41: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
+	23, // 42: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
+	28, // 43: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	28, // 44: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	30, // 45: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	31, // [31:46] is the sub-list for method output_type
+	16, // [16:31] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_kv_proto_init() }
@@ -2242,7 +2463,7 @@ func file_bulkmoverpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_kv_proto_rawDesc), len(file_bulkmoverpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

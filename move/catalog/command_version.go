@@ -6,8 +6,12 @@ import "github.com/porchester-graph/bulkmover/api/clusterpb"
 // that it sets. A kind that is not listed here is new. A new field of a listed kind needs a case of its own.
 func GetIntroducingVersion(command *clusterpb.Command) uint32 {
 	switch command.GetKind().(type) {
+	case *clusterpb.Command_Write:
+		if len(command.GetWrite().GetBatchConditions()) > 0 {
+			return clusterpb.ClusterVersion5
+		}
+		return clusterpb.ClusterVersion4
 	case nil,
-		*clusterpb.Command_Write,
 		*clusterpb.Command_CreatePartition,
 		*clusterpb.Command_DropPartition,
 		*clusterpb.Command_VerifyPartition,

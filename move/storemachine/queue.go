@@ -43,8 +43,8 @@ func (e *Entry) getMemoryBytes() int64 {
 	if e.Command == nil {
 		return 0
 	}
-	mutationCount := len(e.Command.GetWrite().GetMutations())
-	return int64(e.SizeBytes) + entryOverheadBytes + int64(mutationCount)*messagepb.DecodedElementBytes
+	elementCount := len(e.Command.GetWrite().GetMutations()) + len(e.Command.GetWrite().GetBatchConditions())
+	return int64(e.SizeBytes) + entryOverheadBytes + int64(elementCount)*messagepb.DecodedElementBytes
 }
 
 // Enqueue appends the store's next command. durableIndex is the store's, or 0 if it is not usable.

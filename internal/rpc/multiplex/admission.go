@@ -60,7 +60,8 @@ func classifyMethod(method Method) (_ fairshare.Kind, usesShare bool) {
 	case bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET, bulkmoverpb.CallBatch_Call_METHOD_SCAN:
 		return fairshare.KindScan, true
 	case bulkmoverpb.CallBatch_Call_METHOD_PUT, bulkmoverpb.CallBatch_Call_METHOD_DELETE,
-		bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP, bulkmoverpb.CallBatch_Call_METHOD_BATCH:
+		bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP, bulkmoverpb.CallBatch_Call_METHOD_BATCH,
+		bulkmoverpb.CallBatch_Call_METHOD_CONDITIONAL_BATCH:
 		return fairshare.KindWrite, true
 	}
 	return 0, false

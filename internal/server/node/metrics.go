@@ -43,6 +43,7 @@ func newRequestMetrics() *requestMetrics {
 		durationByMethod: map[string]prometheus.Observer{
 			"KV/Get": read, "KV/MultiGet": read, "KV/Scan": read, "KV/Put": write, "KV/Delete": write,
 			"KV/CompareAndSwap": write, "KV/Batch": write, "KV/OpenSnapshot": read, "KV/ScanSnapshot": read,
+			"KV/ConditionalBatch": write,
 		},
 	}
 }

@@ -68,6 +68,9 @@ func (s kvServer) serveMultiplexedCall(
 		return serveEncodedRequest(ctx, s.node, "KV/Scan", request, &bulkmoverpb.ScanRequest{}, s.Scan)
 	case bulkmoverpb.CallBatch_Call_METHOD_BATCH:
 		return serveEncodedRequest(ctx, s.node, "KV/Batch", request, &bulkmoverpb.BatchRequest{}, s.Batch)
+	case bulkmoverpb.CallBatch_Call_METHOD_CONDITIONAL_BATCH:
+		return serveEncodedRequest(ctx, s.node, "KV/ConditionalBatch", request,
+			&bulkmoverpb.ConditionalBatchRequest{}, s.ConditionalBatch)
 	case bulkmoverpb.CallBatch_Call_METHOD_PUT:
 		return serveEncodedRequest(ctx, s.node, "KV/Put", request, &bulkmoverpb.PutRequest{}, s.Put)
 	case bulkmoverpb.CallBatch_Call_METHOD_DELETE:

@@ -28,7 +28,8 @@ func classifyRequest(request any) (name string, kind fairshare.Kind) {
 		return request.Scan.GetPartition(), fairshare.KindScan
 	case *bulkmoverpb.MultiGetRequest, *bulkmoverpb.ScanRequest, *bulkmoverpb.OpenSnapshotRequest:
 		kind = fairshare.KindScan
-	case *bulkmoverpb.PutRequest, *bulkmoverpb.DeleteRequest, *bulkmoverpb.CompareAndSwapRequest, *bulkmoverpb.BatchRequest:
+	case *bulkmoverpb.PutRequest, *bulkmoverpb.DeleteRequest, *bulkmoverpb.CompareAndSwapRequest, *bulkmoverpb.BatchRequest,
+		*bulkmoverpb.ConditionalBatchRequest:
 		kind = fairshare.KindWrite
 	default:
 		return "", 0

@@ -105,7 +105,7 @@ func newModel() *model { return &model{records: map[string][]byte{}} }
 func (m *model) clone() *model { return &model{maps.Clone(m.records), m.version} }
 
 func (m *model) applyWrite(write *clusterpb.Write) WriteResult {
-	if condition := write.Condition; condition != nil {
+	for _, condition := range write.ListConditions() {
 		value, found := m.records[string(condition.Key)]
 		if found == condition.ExpectedAbsent || !bytes.Equal(value, condition.ExpectedValue) {
 			return WriteResult{Version: m.version}

@@ -15,20 +15,31 @@ import (
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
-// generateWrite returns a write that has no condition, a true one or an arbitrary one.
+// generateWrite returns a write that has no condition, one or several.
 func generateWrite(random *rand.Rand, current *model) *clusterpb.Write {
 	write := &clusterpb.Write{Mutations: generateMutations(random)}
-	key := generateKey(random)
-	value, found := current.records[string(key)]
-	switch random.IntN(6) {
-	case 0:
-		write.Condition = &clusterpb.Write_Condition{Key: key, ExpectedValue: value, ExpectedAbsent: !found}
-	case 1:
-		write.Condition = &clusterpb.Write_Condition{Key: key, ExpectedAbsent: true}
-	case 2:
-		write.Condition = &clusterpb.Write_Condition{Key: key, ExpectedValue: generateBytes(random, random.IntN(2))}
+	switch choice := random.IntN(7); {
+	case choice < 3:
+		write.Condition = generateCondition(random, current, choice)
+	case choice == 3:
+		for range 1 + random.IntN(4) {
+			write.BatchConditions = append(write.BatchConditions, generateCondition(random, current, random.IntN(8)))
+		}
 	}
 	return write
+}
+
+// generateCondition returns an arbitrary condition if choice is 1 or 2, and otherwise a true one.
+func generateCondition(random *rand.Rand, current *model, choice int) *clusterpb.Write_Condition {
+	key := generateKey(random)
+	switch choice {
+	case 1:
+		return &clusterpb.Write_Condition{Key: key, ExpectedAbsent: true}
+	case 2:
+		return &clusterpb.Write_Condition{Key: key, ExpectedValue: generateBytes(random, random.IntN(2))}
+	}
+	value, found := current.records[string(key)]
+	return &clusterpb.Write_Condition{Key: key, ExpectedValue: value, ExpectedAbsent: !found}
 }
 
 // writeBatch applies up to 8 writes with index gaps in one call, and compares each result with the

@@ -51,21 +51,24 @@ func (r *RangeRepair) ReplayWrite(write IndexedWrite) error {
 	})
 }
 
-// isReplayedConditionMet evaluates the condition of a replayed write. If the key's chunk already includes the write,
-// the earlier value is lost, and the condition is assumed to be met. No record depends on that assumption, and
+// isReplayedConditionMet evaluates the conditions of a replayed write. If a key's chunk already includes the write,
+// the earlier value is lost. That condition is assumed to be met if no record depends on the assumption, and
 // FinishReplay detects a write result that it has made wrong.
 func (r *RangeRepair) isReplayedConditionMet(write IndexedWrite, hasOtherMutations bool) (bool, error) {
-	condition := write.Write.GetCondition()
-	switch {
-	case condition == nil:
-		return true, nil
-	case !r.containsWrite(condition.Key, write.Index):
+	hasLostValue := false
+	for _, condition := range write.Write.ListConditions() {
+		if r.containsWrite(condition.Key, write.Index) {
+			hasLostValue = true
+			continue
+		}
 		records := []*trackedRecord{{key: condition.Key, expectedValues: [][]byte{condition.ExpectedValue}}}
-		err := r.store.readRecords(records, false)
-		return records[0].meetsCondition(condition), err
-	case hasOtherMutations:
-		return false, fmt.Errorf("the write at index %d changes another key than its condition's, whose value is lost",
-			write.Index)
+		if err := r.store.readRecords(records, false); err != nil || !records[0].meetsCondition(condition) {
+			return false, err
+		}
+	}
+	if hasLostValue && hasOtherMutations {
+		return false, fmt.Errorf("the write at index %d has a condition on a repaired key, whose earlier value is lost, "+
+			"and changes a key outside the repaired range", write.Index)
 	}
 	return true, nil
 }

@@ -80,7 +80,7 @@ func (s *Store) newRecordWriterWithReader(
 ) (*recordWriter, error) {
 	useCount, writtenBytes, batchBytes := 0, 0, 1<<10
 	for _, write := range writes {
-		useCount += len(write.Write.GetMutations()) + 1
+		useCount += len(write.Write.GetMutations()) + len(write.Write.GetBatchConditions()) + 1
 		batchBytes += 64
 		for _, mutation := range write.Write.GetMutations() {
 			writtenBytes += len(mutation.GetKey()) + len(mutation.GetValue())
@@ -91,7 +91,7 @@ func (s *Store) newRecordWriterWithReader(
 	var conditionPositions []int
 	var expectedValues [][]byte
 	for _, write := range writes {
-		if condition := write.Write.GetCondition(); condition != nil {
+		for _, condition := range write.Write.ListConditions() {
 			keys, conditionPositions = append(keys, condition.Key), append(conditionPositions, len(keys))
 			expectedValues = append(expectedValues, condition.ExpectedValue)
 		}
@@ -163,7 +163,10 @@ func (w *recordWriter) close() {
 }
 
 func (w *recordWriter) applyWrite(write IndexedWrite) (WriteResult, error) {
-	isConditionMet := w.isConditionMet(write.Write.GetCondition())
+	isConditionMet := true
+	for _, condition := range write.Write.ListConditions() {
+		isConditionMet = w.isConditionMet(condition) && isConditionMet // Each call takes the condition's record.
+	}
 	result, changesRecords, err := storemachine.ApplyWrite(w.state, write.Index, write.Write,
 		isConditionMet, &w.results)
 	if err != nil || !changesRecords {
@@ -174,7 +177,7 @@ func (w *recordWriter) applyWrite(write IndexedWrite) (WriteResult, error) {
 }
 
 func (w *recordWriter) isConditionMet(condition *clusterpb.Write_Condition) bool {
-	return condition == nil || w.takeRecords(1)[0].meetsCondition(condition)
+	return w.takeRecords(1)[0].meetsCondition(condition)
 }
 
 func (r *trackedRecord) meetsCondition(condition *clusterpb.Write_Condition) bool {

@@ -22,7 +22,8 @@ import (
 // CheckWriteInputs reads the stored records and write results that ApplyWrites would need for write. It can run
 // concurrently with the mutator, which then finds them cached. Damage gives an error that matches ErrRangeDamaged.
 func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) error {
-	workerCount := min(1+len(write.Mutations)/minKeysPerPrefetchWorker, maxPrefetchWorkers)
+	keys := write.ListKeys()
+	workerCount := min(1+len(keys)/minKeysPerPrefetchWorker, maxPrefetchWorkers)
 	if err := s.writeCheckWorkers.Acquire(ctx, int64(workerCount)); err != nil {
 		return err
 	}
@@ -34,13 +35,6 @@ func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) er
 	defer s.release()
 	if err := s.checkStoredResults(write.Id); err != nil {
 		return fmt.Errorf("read the write results after position %d: %w", write.Id.Position, err)
-	}
-	keys := make([][]byte, 0, len(write.Mutations)+1)
-	for _, mutation := range write.Mutations {
-		keys = append(keys, mutation.GetKey())
-	}
-	if write.Condition != nil {
-		keys = append(keys, write.Condition.Key)
 	}
 	// The record cache and the key filters can hide damage that the other replicas would meet.
 	if s.GetDamagedTableCount() == 0 {

@@ -82,7 +82,7 @@ func (r *run) loadPartition(partition *testPartition) error {
 	return nil
 }
 
-// runLoad sends batches, scans, snapshot scans and contended single-key operations until ctx ends.
+// runLoad sends batches, scans, snapshot scans and contended operations on keys and on pairs of keys until ctx ends.
 func (r *run) runLoad(ctx context.Context, partition *testPartition) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -104,9 +104,16 @@ func (r *run) runLoad(ctx context.Context, partition *testPartition) {
 			}
 		})
 	}
+	pairs := make(chan *history.History)
+	go func() {
+		pairs <- history.Record(ctx, history.PairStore{Batches: r.loadClient}, history.Config{
+			Partition: partition.name, KeyPrefix: historyKeyPrefix + "pair-", Seed: r.config.Seed, KeyCount: 1, WorkerCount: 2,
+		})
+	}()
 	partition.history = history.Record(ctx, r.loadClient, history.Config{
 		Partition: partition.name, KeyPrefix: historyKeyPrefix, Seed: r.config.Seed, KeyCount: 2, WorkerCount: 3,
 	})
+	partition.history.Operations = append(partition.history.Operations, (<-pairs).Operations...)
 }
 
 // recordOutcome counts a request. Every request is valid, so a final refusal is a violation.
