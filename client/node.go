@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
@@ -263,6 +264,9 @@ func (n *node) send(
 	switch refusal := bulkmoverpb.GetRefusal(err); {
 	case refusal == nil && remote.Addr == unsentMarker:
 		return newUnsentOutcome("no connection to %s: %s", n.address, n.describeDialFailure(err))
+	case method == bulkmoverpb.KV_ConditionalBatch_FullMethodName && status.Code(err) == codes.Unimplemented:
+		return n.recordOutcome(bulkmoverpb.NewInvalid("%s runs a release without ConditionalBatch; upgrade every node, "+
+			"and then run 'bulkmover cluster finalize-upgrade'", n.address))
 	case refusal.GetReason() != bulkmoverpb.Refusal_REASON_WRONG_NODE:
 		return n.recordOutcome(err)
 	case !wasClusterKnown && len(refusal.ClusterId) > 0:
