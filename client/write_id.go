@@ -94,10 +94,11 @@ func copyWithWriteID(request any, id *bulkmoverpb.WriteID) any {
 	default:
 		batch := request.(*bulkmoverpb.BatchRequest)
 		return &bulkmoverpb.BatchRequest{
-			Partition: batch.Partition,
-			Mutations: batch.Mutations,
-			Fence:     batch.Fence,
-			WriteId:   id,
+			Partition:         batch.Partition,
+			Mutations:         batch.Mutations,
+			Fence:             batch.Fence,
+			WriteId:           id,
+			AllowsAnyPrefixes: batch.AllowsAnyPrefixes,
 		}
 	}
 }

@@ -155,11 +155,16 @@ type Route = messagepb.Route
 type CallBatch_Call = messagepb.CallBatch_Call
 type ResultBatch_Result = messagepb.ResultBatch_Result
 
+// Symbols defined in public import of bulkmoverpb/ranges.proto.
+
+type RangeBounds = messagepb.RangeBounds
+type AtomicPrefix = messagepb.AtomicPrefix
+
 var File_bulkmoverpb_aliases_proto protoreflect.FileDescriptor
 
 const file_bulkmoverpb_aliases_proto_rawDesc = "" +
 	"\n" +
-	"\x19bulkmoverpb/aliases.proto\x12\fbulkmover.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.protoB7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbP\x00P\x01b\x06proto3"
+	"\x19bulkmoverpb/aliases.proto\x12\fbulkmover.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x18bulkmoverpb/ranges.protoB7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbP\x00P\x01P\x02b\x06proto3"
 
 var file_bulkmoverpb_aliases_proto_goTypes = []any{}
 var file_bulkmoverpb_aliases_proto_depIdxs = []int32{

@@ -1,6 +1,10 @@
 package bulkmoverpb
 
-import "unicode/utf8"
+import (
+	"unicode/utf8"
+
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+)
 
 // Limits on requests.
 const (
@@ -23,9 +27,9 @@ const (
 // and to cancel a move.
 const MinFreeBytesForWrites = 128 << 20
 
-// ValidatePartitionName returns a final refusal unless name is 1 to 255 bytes of UTF-8.
+// ValidatePartitionName returns a final refusal unless name is 1 to 255 bytes of UTF-8, or names a range of such a partition.
 func ValidatePartitionName(name string) error {
-	if len(name) == 0 || len(name) > MaxPartitionNameBytes {
+	if len(name) == 0 || len(name) > MaxPartitionNameBytes && len(messagepb.GetPartitionName(name)) > MaxPartitionNameBytes {
 		return NewInvalid("partition name is %d bytes; it must be 1 to %d", len(name), MaxPartitionNameBytes)
 	}
 	if !utf8.ValidString(name) {

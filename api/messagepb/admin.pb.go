@@ -1587,8 +1587,15 @@ type Partition struct {
 	// Why the owner did not describe the partition, in a list with allow_unavailable. If it is set, only name,
 	// group, epoch and creation_id are known.
 	UnavailableReason string `protobuf:"bytes,15,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set only for one range of a split partition. name is then the range's.
+	Bounds *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// Absent until it is declared.
+	AtomicPrefix *AtomicPrefix `protobuf:"bytes,341,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
+	// In key order. A list omits them if there is only one. The partition's figures are their sums, and its group and
+	// epoch are those of the first.
+	Ranges        []*Partition `protobuf:"bytes,342,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
@@ -1696,6 +1703,27 @@ func (x *Partition) GetUnavailableReason() string {
 		return x.UnavailableReason
 	}
 	return ""
+}
+
+func (x *Partition) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *Partition) GetAtomicPrefix() *AtomicPrefix {
+	if x != nil {
+		return x.AtomicPrefix
+	}
+	return nil
+}
+
+func (x *Partition) GetRanges() []*Partition {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
 }
 
 type CreatePartitionRequest struct {
@@ -2291,8 +2319,10 @@ type Move struct {
 	// its group, and the number that it has.
 	ProjectedDestinationCores float64 `protobuf:"fixed64,20,opt,name=projected_destination_cores,json=projectedDestinationCores,proto3" json:"projected_destination_cores,omitempty"`
 	DestinationCoreCount      uint32  `protobuf:"varint,21,opt,name=destination_core_count,json=destinationCoreCount,proto3" json:"destination_core_count,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Set if the move is of one range of a split partition. partition is then the range's name.
+	Bounds        *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -2470,6 +2500,13 @@ func (x *Move) GetDestinationCoreCount() uint32 {
 		return x.DestinationCoreCount
 	}
 	return 0
+}
+
+func (x *Move) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 type StartMoveRequest struct {
@@ -3508,8 +3545,10 @@ func (x *OperationOrigin) GetStartId() uint64 {
 type GroupInventory_OwnedPartition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the creation or the move that made the group the owner.
-	OperationId   uint64 `protobuf:"varint,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	OperationId uint64 `protobuf:"varint,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Epoch       uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Absent for all keys.
+	Bounds        *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3556,6 +3595,13 @@ func (x *GroupInventory_OwnedPartition) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *GroupInventory_OwnedPartition) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 type GroupRegistry_NodeList struct {
@@ -3746,7 +3792,7 @@ var File_bulkmoverpb_admin_proto protoreflect.FileDescriptor
 
 const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17bulkmoverpb/admin.proto\x12\fbulkmover.v1\x1a\x14bulkmoverpb/kv.proto\"\a\n" +
+	"\x17bulkmoverpb/admin.proto\x12\fbulkmover.v1\x1a\x14bulkmoverpb/kv.proto\x1a\x18bulkmoverpb/ranges.proto\"\a\n" +
 	"\x05Empty\"D\n" +
 	"\x19GetSequenceNumberResponse\x12'\n" +
 	"\x0fsequence_number\x18\x01 \x01(\x04R\x0esequenceNumber\"-\n" +
@@ -3795,7 +3841,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
 	"\tconflicts\x18\x15 \x03(\tR\tconflicts\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xc3\b\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xf7\b\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -3819,10 +3865,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +
 	"\x14OwnedPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12A\n" +
-	"\x05value\x18\x02 \x01(\v2+.bulkmover.v1.GroupInventory.OwnedPartitionR\x05value:\x028\x01\x1aI\n" +
+	"\x05value\x18\x02 \x01(\v2+.bulkmover.v1.GroupInventory.OwnedPartitionR\x05value:\x028\x01\x1a}\n" +
 	"\x0eOwnedPartition\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x04R\voperationId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf0\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xf0\x02\n" +
 	"\rGroupRegistry\x12/\n" +
 	"\x13control_incarnation\x18\x01 \x01(\x04R\x12controlIncarnation\x12>\n" +
 	"\rcontrol_nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\fcontrolNodes\x12L\n" +
@@ -3895,7 +3942,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x06 \x01(\x01R\n" +
 	"writeP99Ms\x12\x1d\n" +
 	"\n" +
-	"used_cores\x18\a \x01(\x01R\tusedCores\"\xda\x02\n" +
+	"used_cores\x18\a \x01(\x01R\tusedCores\"\x82\x04\n" +
 	"\tPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -3909,7 +3956,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vcreation_id\x18\n" +
 	" \x01(\x04R\n" +
 	"creationId\x12-\n" +
-	"\x12unavailable_reason\x18\x0f \x01(\tR\x11unavailableReason\"k\n" +
+	"\x12unavailable_reason\x18\x0f \x01(\tR\x11unavailableReason\x122\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
+	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x120\n" +
+	"\x06ranges\x18\xd6\x02 \x03(\v2\x17.bulkmover.v1.PartitionR\x06ranges\"k\n" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12'\n" +
@@ -3971,7 +4021,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xb3\a\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xe7\a\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12!\n" +
@@ -3996,7 +4046,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16estimated_change_count\x18\x19 \x01(\x04R\x14estimatedChangeCount\x127\n" +
 	"\x18written_bytes_per_second\x18\x1a \x01(\x01R\x15writtenBytesPerSecond\x12>\n" +
 	"\x1bprojected_destination_cores\x18\x14 \x01(\x01R\x19projectedDestinationCores\x124\n" +
-	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\"\xaa\x03\n" +
+	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\x122\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xaa\x03\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
@@ -4179,7 +4230,9 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*GroupRegistry_NodeList)(nil),        // 46: bulkmover.v1.GroupRegistry.NodeList
 	(*Verification_Replica)(nil),          // 47: bulkmover.v1.Verification.Replica
 	(*MoveProgress_Replica)(nil),          // 48: bulkmover.v1.MoveProgress.Replica
-	(*Route)(nil),                         // 49: bulkmover.v1.Route
+	(*RangeBounds)(nil),                   // 49: bulkmover.v1.RangeBounds
+	(*AtomicPrefix)(nil),                  // 50: bulkmover.v1.AtomicPrefix
+	(*Route)(nil),                         // 51: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	10, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -4199,72 +4252,77 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	15, // 14: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
 	14, // 15: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
 	16, // 16: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	17, // 17: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	47, // 18: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 19: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	48, // 20: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	23, // 21: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	24, // 22: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	23, // 23: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	25, // 24: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	31, // 25: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	31, // 26: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	44, // 27: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	46, // 28: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	31, // 29: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	3,  // 30: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	1,  // 31: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	4,  // 32: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	1,  // 33: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	7,  // 34: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	18, // 35: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	19, // 36: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	20, // 37: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	19, // 38: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	33, // 39: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	19, // 40: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	26, // 41: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	27, // 42: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	28, // 43: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	30, // 44: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	27, // 45: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	32, // 46: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	34, // 47: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	37, // 48: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	35, // 49: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	36, // 50: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	38, // 51: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	39, // 52: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	40, // 53: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	49, // 54: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	49, // 55: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	5,  // 56: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	2,  // 57: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	8,  // 58: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	17, // 59: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	17, // 60: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	21, // 61: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 62: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	1,  // 63: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	22, // 64: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	25, // 65: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	25, // 66: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	29, // 67: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	25, // 68: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	25, // 69: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	10, // 70: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 71: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 72: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	10, // 73: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	10, // 74: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 75: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 76: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 77: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	54, // [54:78] is the sub-list for method output_type
-	30, // [30:54] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	49, // 17: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
+	50, // 18: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	17, // 19: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
+	17, // 20: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	47, // 21: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	0,  // 22: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	48, // 23: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	23, // 24: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	24, // 25: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	49, // 26: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
+	23, // 27: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	25, // 28: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	31, // 29: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	31, // 30: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	44, // 31: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	49, // 32: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
+	46, // 33: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	31, // 34: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	3,  // 35: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	1,  // 36: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	4,  // 37: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	1,  // 38: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	7,  // 39: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	18, // 40: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	19, // 41: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	20, // 42: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	19, // 43: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	33, // 44: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	19, // 45: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	26, // 46: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	27, // 47: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	28, // 48: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	30, // 49: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	27, // 50: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	32, // 51: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	34, // 52: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	37, // 53: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	35, // 54: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	36, // 55: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	38, // 56: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	39, // 57: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	40, // 58: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	51, // 59: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	51, // 60: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	5,  // 61: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	2,  // 62: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	8,  // 63: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	17, // 64: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	17, // 65: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	21, // 66: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	1,  // 67: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	1,  // 68: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	22, // 69: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	25, // 70: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	25, // 71: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	29, // 72: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	25, // 73: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	25, // 74: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	10, // 75: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 76: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	1,  // 77: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	10, // 78: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	10, // 79: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	10, // 80: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 81: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	10, // 82: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	59, // [59:83] is the sub-list for method output_type
+	35, // [35:59] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -4273,6 +4331,7 @@ func file_bulkmoverpb_admin_proto_init() {
 		return
 	}
 	file_bulkmoverpb_kv_proto_init()
+	file_bulkmoverpb_ranges_proto_init()
 	file_bulkmoverpb_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

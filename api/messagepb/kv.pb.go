@@ -775,10 +775,12 @@ type BatchRequest struct {
 	Mutations []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// When set, the batch applies only if this is the partition's fence, which AdvanceFence and every move
 	// change. Otherwise it is refused with REASON_INVALID and current_fence.
-	Fence         []byte   `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	WriteId       *WriteID `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fence   []byte   `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	WriteId *WriteID `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// For a loader: the keys may have different atomic prefixes. The batch is still refused if they are in different ranges.
+	AllowsAnyPrefixes bool `protobuf:"varint,340,opt,name=allows_any_prefixes,json=allowsAnyPrefixes,proto3" json:"allows_any_prefixes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
@@ -837,6 +839,13 @@ func (x *BatchRequest) GetWriteId() *WriteID {
 		return x.WriteId
 	}
 	return nil
+}
+
+func (x *BatchRequest) GetAllowsAnyPrefixes() bool {
+	if x != nil {
+		return x.AllowsAnyPrefixes
+	}
+	return false
 }
 
 // Condition is the expected state of a key before a ConditionalBatch.
@@ -1040,7 +1049,9 @@ type AdvanceFenceRequest struct {
 	HoldMs uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// For writers that share a fence. With hold_ms, the call may then advance nothing, and return the current fence, if
 	// another call with is_shared has obtained that.
-	IsShared      bool `protobuf:"varint,3,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	IsShared bool `protobuf:"varint,3,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// The call concerns only the range that partition names. Without this field it is refused if the partition is split.
+	IsForRange    bool `protobuf:"varint,340,opt,name=is_for_range,json=isForRange,proto3" json:"is_for_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,10 +1107,19 @@ func (x *AdvanceFenceRequest) GetIsShared() bool {
 	return false
 }
 
+func (x *AdvanceFenceRequest) GetIsForRange() bool {
+	if x != nil {
+		return x.IsForRange
+	}
+	return false
+}
+
 type AdvanceFenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An opaque value for BatchRequest.fence. Without is_shared, no other call returns the same.
-	Fence         []byte `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence []byte `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Absent if the partition is not split.
+	Bounds        *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1157,13 @@ func (*AdvanceFenceResponse) Descriptor() ([]byte, []int) {
 func (x *AdvanceFenceResponse) GetFence() []byte {
 	if x != nil {
 		return x.Fence
+	}
+	return nil
+}
+
+func (x *AdvanceFenceResponse) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
 	}
 	return nil
 }
@@ -1494,7 +1521,9 @@ type OpenSnapshotRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// How long the snapshot outlives its latest call: from 1,000 to 600,000, or 0 for 30,000.
-	LeaseMs       uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	LeaseMs uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// The call concerns only the range that partition names. Without this field it is refused if the partition is split.
+	IsForRange    bool `protobuf:"varint,340,opt,name=is_for_range,json=isForRange,proto3" json:"is_for_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1572,13 @@ func (x *OpenSnapshotRequest) GetLeaseMs() uint32 {
 	return 0
 }
 
+func (x *OpenSnapshotRequest) GetIsForRange() bool {
+	if x != nil {
+		return x.IsForRange
+	}
+	return false
+}
+
 type OpenSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An opaque value. It is valid for this partition, and for callers with the same role.
@@ -1551,7 +1587,9 @@ type OpenSnapshotResponse struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	LeaseMs uint32 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// The node that serves the snapshot's calls without forwarding them.
-	NodeAddress   string `protobuf:"bytes,4,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	NodeAddress string `protobuf:"bytes,4,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	// Absent if the partition is not split.
+	Bounds        *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1650,13 @@ func (x *OpenSnapshotResponse) GetNodeAddress() string {
 		return x.NodeAddress
 	}
 	return ""
+}
+
+func (x *OpenSnapshotResponse) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 type ScanSnapshotRequest struct {
@@ -1866,9 +1911,14 @@ type Refusal struct {
 	// With REASON_INVALID: the request's sequence_number is too old. A new request needs a new one.
 	Superseded bool `protobuf:"varint,12,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// With REASON_INVALID: the request's snapshot has ended, for the cause in the message. Start again with a new one.
-	SnapshotLost  bool `protobuf:"varint,120,opt,name=snapshot_lost,json=snapshotLost,proto3" json:"snapshot_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SnapshotLost bool `protobuf:"varint,120,opt,name=snapshot_lost,json=snapshotLost,proto3" json:"snapshot_lost,omitempty"`
+	// With REASON_INVALID: the partition is split, and the request needs keys outside this range, which it addressed.
+	// A node forwards such a request to the right range, unless it is multiplexed or has the metadata bulkmover-direct.
+	RangeBounds *RangeBounds `protobuf:"bytes,340,opt,name=range_bounds,json=rangeBounds,proto3" json:"range_bounds,omitempty"`
+	// With REASON_INVALID: the keys of a batch have different atomic prefixes.
+	CrossesPrefixes bool `protobuf:"varint,341,opt,name=crosses_prefixes,json=crossesPrefixes,proto3" json:"crosses_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -1946,6 +1996,20 @@ func (x *Refusal) GetSuperseded() bool {
 func (x *Refusal) GetSnapshotLost() bool {
 	if x != nil {
 		return x.SnapshotLost
+	}
+	return false
+}
+
+func (x *Refusal) GetRangeBounds() *RangeBounds {
+	if x != nil {
+		return x.RangeBounds
+	}
+	return nil
+}
+
+func (x *Refusal) GetCrossesPrefixes() bool {
+	if x != nil {
+		return x.CrossesPrefixes
 	}
 	return false
 }
@@ -2169,7 +2233,7 @@ var File_bulkmoverpb_kv_proto protoreflect.FileDescriptor
 
 const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x14bulkmoverpb/kv.proto\x12\fbulkmover.v1\"0\n" +
+	"\x14bulkmoverpb/kv.proto\x12\fbulkmover.v1\x1a\x18bulkmoverpb/ranges.proto\"0\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"J\n" +
@@ -2206,12 +2270,13 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\rDeleteRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
-	"\bwrite_id\x18\x03 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"\xaa\x01\n" +
+	"\bwrite_id\x18\x03 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"\xdb\x01\n" +
 	"\fBatchRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\fR\x05fence\x120\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"m\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\x12/\n" +
+	"\x13allows_any_prefixes\x18\xd4\x02 \x01(\bR\x11allowsAnyPrefixes\"m\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eexpected_value\x18\x02 \x01(\fR\rexpectedValue\x12'\n" +
@@ -2226,13 +2291,16 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x18ConditionalBatchResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"i\n" +
+	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"\x8c\x01\n" +
 	"\x13AdvanceFenceRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x17\n" +
 	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1b\n" +
-	"\tis_shared\x18\x03 \x01(\bR\bisShared\",\n" +
+	"\tis_shared\x18\x03 \x01(\bR\bisShared\x12!\n" +
+	"\fis_for_range\x18\xd4\x02 \x01(\bR\n" +
+	"isForRange\"`\n" +
 	"\x14AdvanceFenceResponse\x12\x14\n" +
-	"\x05fence\x18\x01 \x01(\fR\x05fence\"\x85\x01\n" +
+	"\x05fence\x18\x01 \x01(\fR\x05fence\x122\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\x85\x01\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0ewrite_position\x18\x02 \x01(\x04R\rwritePosition\x123\n" +
@@ -2257,15 +2325,18 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\fScanResponse\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.bulkmover.v1.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"N\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"q\n" +
 	"\x13OpenSnapshotRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
-	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\"\x95\x01\n" +
+	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12!\n" +
+	"\fis_for_range\x18\xd4\x02 \x01(\bR\n" +
+	"isForRange\"\xc9\x01\n" +
 	"\x14OpenSnapshotResponse\x12%\n" +
 	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
 	"\blease_ms\x18\x03 \x01(\rR\aleaseMs\x12!\n" +
-	"\fnode_address\x18\x04 \x01(\tR\vnodeAddress\"k\n" +
+	"\fnode_address\x18\x04 \x01(\tR\vnodeAddress\x122\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"k\n" +
 	"\x13ScanSnapshotRequest\x12%\n" +
 	"\x0esnapshot_token\x18\x01 \x01(\fR\rsnapshotToken\x12-\n" +
 	"\x04scan\x18\x02 \x01(\v2\x19.bulkmover.v1.ScanRequestR\x04scan\"V\n" +
@@ -2300,7 +2371,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\x85\x04\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xf0\x04\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12\x1d\n" +
@@ -2312,7 +2383,9 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\f \x01(\bR\n" +
 	"superseded\x12#\n" +
-	"\rsnapshot_lost\x18x \x01(\bR\fsnapshotLost\"\xe8\x01\n" +
+	"\rsnapshot_lost\x18x \x01(\bR\fsnapshotLost\x12=\n" +
+	"\frange_bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\vrangeBounds\x12*\n" +
+	"\x10crosses_prefixes\x18\xd5\x02 \x01(\bR\x0fcrossesPrefixes\"\xe8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x14\n" +
@@ -2397,6 +2470,7 @@ var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(*Route)(nil),                    // 32: bulkmover.v1.Route
 	(*CallBatch_Call)(nil),           // 33: bulkmover.v1.CallBatch.Call
 	(*ResultBatch_Result)(nil),       // 34: bulkmover.v1.ResultBatch.Result
+	(*RangeBounds)(nil),              // 35: bulkmover.v1.RangeBounds
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
 	8,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
@@ -2407,49 +2481,52 @@ var file_bulkmoverpb_kv_proto_depIdxs = []int32{
 	3,  // 5: bulkmover.v1.ConditionalBatchRequest.mutations:type_name -> bulkmover.v1.Mutation
 	14, // 6: bulkmover.v1.ConditionalBatchRequest.conditions:type_name -> bulkmover.v1.Condition
 	4,  // 7: bulkmover.v1.ConditionalBatchRequest.write_id:type_name -> bulkmover.v1.WriteID
-	4,  // 8: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
-	2,  // 9: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	22, // 10: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
-	33, // 11: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
-	34, // 12: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
-	1,  // 13: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	32, // 14: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
-	0,  // 15: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
-	7,  // 16: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
-	9,  // 17: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
-	11, // 18: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
-	12, // 19: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	20, // 20: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
-	13, // 21: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	15, // 22: bulkmover.v1.KV.ConditionalBatch:input_type -> bulkmover.v1.ConditionalBatchRequest
-	17, // 23: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
-	5,  // 24: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
-	22, // 25: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	24, // 26: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
-	26, // 27: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
-	27, // 28: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
-	27, // 29: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
-	29, // 30: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
-	8,  // 31: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	10, // 32: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	19, // 33: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	19, // 34: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	21, // 35: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	19, // 36: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	16, // 37: bulkmover.v1.KV.ConditionalBatch:output_type -> bulkmover.v1.ConditionalBatchResponse
-	18, // 38: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
-	6,  // 39: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
-	23, // 40: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	25, // 41: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
-	23, // 42: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
-	28, // 43: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
-	28, // 44: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
-	30, // 45: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
-	31, // [31:46] is the sub-list for method output_type
-	16, // [16:31] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	35, // 8: bulkmover.v1.AdvanceFenceResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	4,  // 9: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
+	2,  // 10: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
+	35, // 11: bulkmover.v1.OpenSnapshotResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	22, // 12: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
+	33, // 13: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	34, // 14: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	1,  // 15: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
+	32, // 16: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	35, // 17: bulkmover.v1.Refusal.range_bounds:type_name -> bulkmover.v1.RangeBounds
+	0,  // 18: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
+	7,  // 19: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
+	9,  // 20: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
+	11, // 21: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
+	12, // 22: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
+	20, // 23: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	13, // 24: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
+	15, // 25: bulkmover.v1.KV.ConditionalBatch:input_type -> bulkmover.v1.ConditionalBatchRequest
+	17, // 26: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
+	5,  // 27: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
+	22, // 28: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	24, // 29: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
+	26, // 30: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
+	27, // 31: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	27, // 32: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	29, // 33: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	8,  // 34: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	10, // 35: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	19, // 36: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	19, // 37: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	21, // 38: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	19, // 39: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	16, // 40: bulkmover.v1.KV.ConditionalBatch:output_type -> bulkmover.v1.ConditionalBatchResponse
+	18, // 41: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
+	6,  // 42: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
+	23, // 43: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	25, // 44: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
+	23, // 45: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
+	28, // 46: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	28, // 47: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	30, // 48: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_kv_proto_init() }
@@ -2457,6 +2534,7 @@ func file_bulkmoverpb_kv_proto_init() {
 	if File_bulkmoverpb_kv_proto != nil {
 		return
 	}
+	file_bulkmoverpb_ranges_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
