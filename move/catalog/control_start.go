@@ -56,3 +56,9 @@ func getOrigin(command *clusterpb.Command) (operationID, startID uint64) {
 	}
 	return 0, 0
 }
+
+// namesControlStart reports whether command sets a field that cluster version 4 lacks.
+func namesControlStart(command *clusterpb.Command) bool {
+	_, originStartID := getOrigin(command)
+	return originStartID != 0 || command.GetControlStartId() != 0
+}
