@@ -604,7 +604,11 @@ type StoreRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The index of the last log entry for this store. A copy below it is not current.
-	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastIndex uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Absent if the store has all keys and no atomic prefix.
+	Range *RangeDescriptor `protobuf:"bytes,310,opt,name=range,proto3" json:"range,omitempty"`
+	// Absent if the store has not been split or split off in this group.
+	Splits        *SplitHistory `protobuf:"bytes,311,opt,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +655,20 @@ func (x *StoreRecord) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *StoreRecord) GetRange() *RangeDescriptor {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *StoreRecord) GetSplits() *SplitHistory {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
 }
 
 type IncomingMove struct {
@@ -921,8 +939,10 @@ type OutgoingMove struct {
 	DestinationIndex uint64 `protobuf:"varint,25,opt,name=destination_index,json=destinationIndex,proto3" json:"destination_index,omitempty"`
 	// The latest attempt that an Unfreeze has ended; 0 if none is known.
 	UnfrozenAttempt uint64 `protobuf:"varint,26,opt,name=unfrozen_attempt,json=unfrozenAttempt,proto3" json:"unfrozen_attempt,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the store, which cannot change during the move.
+	Range         *RangeDescriptor `protobuf:"bytes,310,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutgoingMove) Reset() {
@@ -1081,6 +1101,13 @@ func (x *OutgoingMove) GetUnfrozenAttempt() uint64 {
 	return 0
 }
 
+func (x *OutgoingMove) GetRange() *RangeDescriptor {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
 // Command is the content of a log entry.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1112,6 +1139,9 @@ type Command struct {
 	//	*Command_DiscardQuarantined
 	//	*Command_UpdateRegistry
 	//	*Command_SetClusterVersion
+	//	*Command_SplitPartition
+	//	*Command_SetAtomicPrefix
+	//	*Command_AdjustDigest
 	//	*Command_AdoptControlStart
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// Unless 0, the start of the control group that has sent the command. A catalog that has adopted another one refuses it.
@@ -1391,6 +1421,33 @@ func (x *Command) GetSetClusterVersion() *SetClusterVersion {
 	return nil
 }
 
+func (x *Command) GetSplitPartition() *SplitPartition {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SplitPartition); ok {
+			return x.SplitPartition
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetAtomicPrefix() *SetAtomicPrefix {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetAtomicPrefix); ok {
+			return x.SetAtomicPrefix
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAdjustDigest() *AdjustDigest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AdjustDigest); ok {
+			return x.AdjustDigest
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAdoptControlStart() *AdoptControlStart {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AdoptControlStart); ok {
@@ -1519,6 +1576,18 @@ type Command_SetClusterVersion struct {
 	SetClusterVersion *SetClusterVersion `protobuf:"bytes,60,opt,name=set_cluster_version,json=setClusterVersion,proto3,oneof"`
 }
 
+type Command_SplitPartition struct {
+	SplitPartition *SplitPartition `protobuf:"bytes,310,opt,name=split_partition,json=splitPartition,proto3,oneof"`
+}
+
+type Command_SetAtomicPrefix struct {
+	SetAtomicPrefix *SetAtomicPrefix `protobuf:"bytes,311,opt,name=set_atomic_prefix,json=setAtomicPrefix,proto3,oneof"`
+}
+
+type Command_AdjustDigest struct {
+	AdjustDigest *AdjustDigest `protobuf:"bytes,312,opt,name=adjust_digest,json=adjustDigest,proto3,oneof"`
+}
+
 type Command_AdoptControlStart struct {
 	AdoptControlStart *AdoptControlStart `protobuf:"bytes,250,opt,name=adopt_control_start,json=adoptControlStart,proto3,oneof"`
 }
@@ -1574,6 +1643,12 @@ func (*Command_DiscardQuarantined) isCommand_Kind() {}
 func (*Command_UpdateRegistry) isCommand_Kind() {}
 
 func (*Command_SetClusterVersion) isCommand_Kind() {}
+
+func (*Command_SplitPartition) isCommand_Kind() {}
+
+func (*Command_SetAtomicPrefix) isCommand_Kind() {}
+
+func (*Command_AdjustDigest) isCommand_Kind() {}
 
 func (*Command_AdoptControlStart) isCommand_Kind() {}
 
@@ -2331,6 +2406,8 @@ type BeginIncoming struct {
 	PreservesKeptCopy bool `protobuf:"varint,21,opt,name=preserves_kept_copy,json=preservesKeptCopy,proto3" json:"preserves_kept_copy,omitempty"`
 	// The start of the control group that has allocated the ID; 0 if unknown.
 	OriginStartId uint64 `protobuf:"fixed64,250,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
+	// The move's OutgoingMove.range.
+	Range         *RangeDescriptor `protobuf:"bytes,310,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2454,6 +2531,13 @@ func (x *BeginIncoming) GetOriginStartId() uint64 {
 		return x.OriginStartId
 	}
 	return 0
+}
+
+func (x *BeginIncoming) GetRange() *RangeDescriptor {
+	if x != nil {
+		return x.Range
+	}
+	return nil
 }
 
 type Ingest struct {
@@ -2916,8 +3000,11 @@ type ApplyDirectoryOwnership struct {
 	ContinuedMoveIds []uint64 `protobuf:"varint,10,rep,packed,name=continued_move_ids,json=continuedMoveIds,proto3" json:"continued_move_ids,omitempty"`
 	// Keeps the copies that QuarantinePartition has left.
 	PreservesQuarantined bool `protobuf:"varint,30,opt,name=preserves_quarantined,json=preservesQuarantined,proto3" json:"preserves_quarantined,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The bounds of each partition in epochs that lacks some keys. The command is refused while the group owns such a
+	// partition with wider bounds, until a SplitPartition with is_replay has narrowed it.
+	Bounds        map[string]*messagepb.RangeBounds `protobuf:"bytes,310,rep,name=bounds,proto3" json:"bounds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyDirectoryOwnership) Reset() {
@@ -3025,6 +3112,13 @@ func (x *ApplyDirectoryOwnership) GetPreservesQuarantined() bool {
 		return x.PreservesQuarantined
 	}
 	return false
+}
+
+func (x *ApplyDirectoryOwnership) GetBounds() map[string]*messagepb.RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 // QuarantinePartition makes a group stop serving a superseded copy of a partition. The store stays.
@@ -3281,7 +3375,7 @@ var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x15clusterpb/store.proto\"\xb2\b\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x18bulkmoverpb/ranges.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\"\xb2\b\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -3338,11 +3432,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\fSTATE_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eSTATE_INCOMING\x10\x01\x12\x11\n" +
 	"\rSTATE_SERVING\x10\x02\x12\x10\n" +
-	"\fSTATE_FROZEN\x10\x03\"J\n" +
+	"\fSTATE_FROZEN\x10\x03\"\xc5\x01\n" +
 	"\vStoreRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x9b\x04\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12<\n" +
+	"\x05range\x18\xb6\x02 \x01(\v2%.bulkmover.cluster.v1.RangeDescriptorR\x05range\x12;\n" +
+	"\x06splits\x18\xb7\x02 \x01(\v2\".bulkmover.cluster.v1.SplitHistoryR\x06splits\"\x9b\x04\n" +
 	"\fIncomingMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06source\x18\x02 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x06source\x12%\n" +
@@ -3364,7 +3460,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\aoptions\x18\x04 \x01(\v2\x19.bulkmover.v1.MoveOptionsR\aoptions\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12(\n" +
 	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\x12'\n" +
-	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\"\xd0\x06\n" +
+	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\"\x8e\a\n" +
 	"\fOutgoingMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -3387,11 +3483,12 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\fis_read_back\x18\x14 \x01(\bR\n" +
 	"isReadBack\x12+\n" +
 	"\x11destination_index\x18\x19 \x01(\x04R\x10destinationIndex\x12)\n" +
-	"\x10unfrozen_attempt\x18\x1a \x01(\x04R\x0funfrozenAttempt\"K\n" +
+	"\x10unfrozen_attempt\x18\x1a \x01(\x04R\x0funfrozenAttempt\x12<\n" +
+	"\x05range\x18\xb6\x02 \x01(\v2%.bulkmover.cluster.v1.RangeDescriptorR\x05range\"K\n" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xc6\x10\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xba\x12\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3421,7 +3518,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartition\x12[\n" +
 	"\x13discard_quarantined\x18Z \x01(\v2(.bulkmover.cluster.v1.DiscardQuarantinedH\x00R\x12discardQuarantined\x12F\n" +
 	"\x0fupdate_registry\x18+ \x01(\v2\x1b.bulkmover.v1.GroupRegistryH\x00R\x0eupdateRegistry\x12Y\n" +
-	"\x13set_cluster_version\x18< \x01(\v2'.bulkmover.cluster.v1.SetClusterVersionH\x00R\x11setClusterVersion\x12Z\n" +
+	"\x13set_cluster_version\x18< \x01(\v2'.bulkmover.cluster.v1.SetClusterVersionH\x00R\x11setClusterVersion\x12P\n" +
+	"\x0fsplit_partition\x18\xb6\x02 \x01(\v2$.bulkmover.cluster.v1.SplitPartitionH\x00R\x0esplitPartition\x12T\n" +
+	"\x11set_atomic_prefix\x18\xb7\x02 \x01(\v2%.bulkmover.cluster.v1.SetAtomicPrefixH\x00R\x0fsetAtomicPrefix\x12J\n" +
+	"\radjust_digest\x18\xb8\x02 \x01(\v2\".bulkmover.cluster.v1.AdjustDigestH\x00R\fadjustDigest\x12Z\n" +
 	"\x13adopt_control_start\x18\xfa\x01 \x01(\v2'.bulkmover.cluster.v1.AdoptControlStartH\x00R\x11adoptControlStart\x12)\n" +
 	"\x10control_start_id\x18\xfb\x01 \x01(\x06R\x0econtrolStartIdB\x06\n" +
 	"\x04kind\"-\n" +
@@ -3474,7 +3574,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x11destination_index\x18\x04 \x01(\x04R\x10destinationIndex\"D\n" +
 	"\rReleaseSource\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x96\x04\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xd4\x04\n" +
 	"\rBeginIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -3490,7 +3590,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	" \x01(\bR\x15preservesPreviousMove\x12&\n" +
 	"\x0fmax_store_count\x18\x14 \x01(\x04R\rmaxStoreCount\x12.\n" +
 	"\x13preserves_kept_copy\x18\x15 \x01(\bR\x11preservesKeptCopy\x12'\n" +
-	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\"\xf0\x01\n" +
+	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\x12<\n" +
+	"\x05range\x18\xb6\x02 \x01(\v2%.bulkmover.cluster.v1.RangeDescriptorR\x05range\"\xf0\x01\n" +
 	"\x06Ingest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -3528,7 +3629,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x12ACTION_ADD_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x19\n" +
 	"\x15ACTION_RETIRE_REPLICA\x10\x03\x12\x18\n" +
-	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xd0\x05\n" +
+	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xfa\x06\n" +
 	"\x17ApplyDirectoryOwnership\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12Q\n" +
@@ -3541,13 +3642,17 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x14suspended_partitions\x18\t \x03(\tR\x13suspendedPartitions\x12,\n" +
 	"\x12continued_move_ids\x18\n" +
 	" \x03(\x04R\x10continuedMoveIds\x123\n" +
-	"\x15preserves_quarantined\x18\x1e \x01(\bR\x14preservesQuarantined\x1a9\n" +
+	"\x15preserves_quarantined\x18\x1e \x01(\bR\x14preservesQuarantined\x12R\n" +
+	"\x06bounds\x18\xb6\x02 \x03(\v29.bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntryR\x06bounds\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10CreationIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe3\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aT\n" +
+	"\vBoundsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x05value:\x028\x01\"\xe3\x01\n" +
 	"\x13QuarantinePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x04R\voperationId\x128\n" +
@@ -3581,7 +3686,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),        // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),        // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -3624,81 +3729,97 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	nil,                               // 38: bulkmover.cluster.v1.Catalog.MovesEntry
 	nil,                               // 39: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
 	nil,                               // 40: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	(*LogPosition)(nil),               // 41: bulkmover.cluster.v1.LogPosition
-	(*messagepb.GroupRegistry)(nil),   // 42: bulkmover.v1.GroupRegistry
-	(*messagepb.OperationOrigin)(nil), // 43: bulkmover.v1.OperationOrigin
-	(*messagepb.NodeAddress)(nil),     // 44: bulkmover.v1.NodeAddress
-	(*Summary)(nil),                   // 45: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil),     // 46: bulkmover.v1.MoveOptions
-	(*Write)(nil),                     // 47: bulkmover.cluster.v1.Write
-	(*Transfer)(nil),                  // 48: bulkmover.cluster.v1.Transfer
+	nil,                               // 41: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
+	(*LogPosition)(nil),               // 42: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil),   // 43: bulkmover.v1.GroupRegistry
+	(*messagepb.OperationOrigin)(nil), // 44: bulkmover.v1.OperationOrigin
+	(*messagepb.NodeAddress)(nil),     // 45: bulkmover.v1.NodeAddress
+	(*RangeDescriptor)(nil),           // 46: bulkmover.cluster.v1.RangeDescriptor
+	(*SplitHistory)(nil),              // 47: bulkmover.cluster.v1.SplitHistory
+	(*Summary)(nil),                   // 48: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil),     // 49: bulkmover.v1.MoveOptions
+	(*Write)(nil),                     // 50: bulkmover.cluster.v1.Write
+	(*SplitPartition)(nil),            // 51: bulkmover.cluster.v1.SplitPartition
+	(*SetAtomicPrefix)(nil),           // 52: bulkmover.cluster.v1.SetAtomicPrefix
+	(*AdjustDigest)(nil),              // 53: bulkmover.cluster.v1.AdjustDigest
+	(*Transfer)(nil),                  // 54: bulkmover.cluster.v1.Transfer
+	(*messagepb.RangeBounds)(nil),     // 55: bulkmover.v1.RangeBounds
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
 	36, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
 	37, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
 	38, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	41, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
-	42, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
-	43, // 6: bulkmover.cluster.v1.Catalog.latest_origin:type_name -> bulkmover.v1.OperationOrigin
-	44, // 7: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	42, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
+	43, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
+	44, // 6: bulkmover.cluster.v1.Catalog.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	45, // 7: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 8: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 9: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 10: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
-	5,  // 11: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	45, // 12: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 13: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	46, // 14: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
-	9,  // 15: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	1,  // 16: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	45, // 17: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	45, // 18: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	47, // 19: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	13, // 20: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	14, // 21: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	15, // 22: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	17, // 23: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	16, // 24: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 25: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	18, // 26: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	19, // 27: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	20, // 28: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	21, // 29: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	22, // 30: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	23, // 31: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	24, // 32: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	25, // 33: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	26, // 34: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	27, // 35: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	28, // 36: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	29, // 37: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	30, // 38: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	31, // 39: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
-	34, // 40: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	32, // 41: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	33, // 42: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
-	42, // 43: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
-	12, // 44: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
-	35, // 45: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
-	45, // 46: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	45, // 47: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 48: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 49: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	48, // 50: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	45, // 51: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	44, // 52: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 53: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	39, // 54: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	40, // 55: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	5,  // 56: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 57: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 58: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 59: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	46, // 11: bulkmover.cluster.v1.StoreRecord.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	47, // 12: bulkmover.cluster.v1.StoreRecord.splits:type_name -> bulkmover.cluster.v1.SplitHistory
+	5,  // 13: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	48, // 14: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 15: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
+	49, // 16: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	9,  // 17: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	1,  // 18: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
+	48, // 19: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	48, // 20: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	46, // 21: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	50, // 22: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	13, // 23: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	14, // 24: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	15, // 25: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	17, // 26: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	16, // 27: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 28: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	18, // 29: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	19, // 30: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	20, // 31: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	21, // 32: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	22, // 33: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	23, // 34: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	24, // 35: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	25, // 36: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	26, // 37: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	27, // 38: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	28, // 39: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	29, // 40: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	30, // 41: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	31, // 42: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
+	34, // 43: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	32, // 44: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	33, // 45: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
+	43, // 46: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	12, // 47: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
+	51, // 48: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
+	52, // 49: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
+	53, // 50: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
+	35, // 51: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
+	48, // 52: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	48, // 53: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 54: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 55: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	46, // 56: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	54, // 57: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	48, // 58: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	45, // 59: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 60: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	39, // 61: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	40, // 62: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	41, // 63: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
+	5,  // 64: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 65: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 66: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 67: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	55, // 68: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3706,6 +3827,7 @@ func file_clusterpb_catalog_proto_init() {
 	if File_clusterpb_catalog_proto != nil {
 		return
 	}
+	file_clusterpb_split_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_catalog_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_Write)(nil),
@@ -3734,6 +3856,9 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_DiscardQuarantined)(nil),
 		(*Command_UpdateRegistry)(nil),
 		(*Command_SetClusterVersion)(nil),
+		(*Command_SplitPartition)(nil),
+		(*Command_SetAtomicPrefix)(nil),
+		(*Command_AdjustDigest)(nil),
 		(*Command_AdoptControlStart)(nil),
 	}
 	type x struct{}
@@ -3742,7 +3867,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,9 +85,12 @@ type Summary struct {
 	DigestHigh   uint64 `protobuf:"fixed64,4,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
 	DigestLow    uint64 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
 	// Absent in a chunk's summary and in one that is computed from the records.
-	Results       *ResultTable `protobuf:"bytes,6,opt,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Results *ResultTable `protobuf:"bytes,6,opt,name=results,proto3" json:"results,omitempty"`
+	// 0 unless a split has left key_count, logical_bytes and the digest off by a constant that no scan has determined
+	// yet. It is then the log index of the command that last changed that constant.
+	ProvisionalIndex uint64 `protobuf:"varint,310,opt,name=provisional_index,json=provisionalIndex,proto3" json:"provisional_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -160,6 +163,13 @@ func (x *Summary) GetResults() *ResultTable {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *Summary) GetProvisionalIndex() uint64 {
+	if x != nil {
+		return x.ProvisionalIndex
+	}
+	return 0
 }
 
 // ResultTable describes the stored results of the writes that had an ID. Each result has a position, which is one
@@ -476,7 +486,12 @@ type StoreState struct {
 	// Whether another replica had another digest, and no majority has confirmed this one since.
 	IsDisputed bool `protobuf:"varint,14,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
 	// Present while the scrub recomputes the digest in several steps. It differs between replicas.
-	RecordCheck   *RecordCheck `protobuf:"bytes,100,opt,name=record_check,json=recordCheck,proto3" json:"record_check,omitempty"`
+	RecordCheck *RecordCheck `protobuf:"bytes,100,opt,name=record_check,json=recordCheck,proto3" json:"record_check,omitempty"`
+	// The store has no record outside these; absent for all keys. Its coverage includes the keys outside them.
+	Bounds *messagepb.RangeBounds `protobuf:"bytes,310,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// The index of the latest split in this group's log that has narrowed bounds; 0 if none. The change index does not
+	// list the keys that a split removes.
+	SplitIndex    uint64 `protobuf:"varint,311,opt,name=split_index,json=splitIndex,proto3" json:"split_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +629,20 @@ func (x *StoreState) GetRecordCheck() *RecordCheck {
 		return x.RecordCheck
 	}
 	return nil
+}
+
+func (x *StoreState) GetBounds() *messagepb.RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *StoreState) GetSplitIndex() uint64 {
+	if x != nil {
+		return x.SplitIndex
+	}
+	return 0
 }
 
 // RecordCheck is the progress of a scan of all records that holds no snapshot between its steps.
@@ -1109,8 +1138,10 @@ type Write struct {
 	IsResultLookup bool `protobuf:"varint,7,opt,name=is_result_lookup,json=isResultLookup,proto3" json:"is_result_lookup,omitempty"`
 	// Further conditions, which must all be met too. They need cluster version 5.
 	BatchConditions []*Write_Condition `protobuf:"bytes,400,rep,name=batch_conditions,json=batchConditions,proto3" json:"batch_conditions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The keys may have different atomic prefixes. It needs cluster version 5.
+	AllowsAnyPrefixes bool `protobuf:"varint,310,opt,name=allows_any_prefixes,json=allowsAnyPrefixes,proto3" json:"allows_any_prefixes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -1199,6 +1230,13 @@ func (x *Write) GetBatchConditions() []*Write_Condition {
 	return nil
 }
 
+func (x *Write) GetAllowsAnyPrefixes() bool {
+	if x != nil {
+		return x.AllowsAnyPrefixes
+	}
+	return false
+}
+
 type Write_Condition struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1263,10 +1301,10 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x14bulkmover.cluster.v1\x1a\x14bulkmoverpb/kv.proto\"2\n" +
+	"\x15clusterpb/store.proto\x12\x14bulkmover.cluster.v1\x1a\x14bulkmoverpb/kv.proto\x1a\x18bulkmoverpb/ranges.proto\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xe2\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x90\x02\n" +
 	"\aSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12#\n" +
@@ -1275,7 +1313,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12;\n" +
-	"\aresults\x18\x06 \x01(\v2!.bulkmover.cluster.v1.ResultTableR\aresults\"\x99\x01\n" +
+	"\aresults\x18\x06 \x01(\v2!.bulkmover.cluster.v1.ResultTableR\aresults\x12,\n" +
+	"\x11provisional_index\x18\xb6\x02 \x01(\x04R\x10provisionalIndex\"\x99\x01\n" +
 	"\vResultTable\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05split\x18\x02 \x01(\x04R\x05split\x12\x10\n" +
@@ -1295,7 +1334,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x91\x06\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe7\x06\n" +
 	"\n" +
 	"StoreState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
@@ -1314,7 +1353,10 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x11has_wrong_records\x18\r \x01(\bR\x0fhasWrongRecords\x12\x1f\n" +
 	"\vis_disputed\x18\x0e \x01(\bR\n" +
 	"isDisputed\x12D\n" +
-	"\frecord_check\x18d \x01(\v2!.bulkmover.cluster.v1.RecordCheckR\vrecordCheck\"\x8d\x02\n" +
+	"\frecord_check\x18d \x01(\v2!.bulkmover.cluster.v1.RecordCheckR\vrecordCheck\x122\n" +
+	"\x06bounds\x18\xb6\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12 \n" +
+	"\vsplit_index\x18\xb7\x02 \x01(\x04R\n" +
+	"splitIndex\"\x8d\x02\n" +
 	"\vRecordCheck\x12(\n" +
 	"\x10pass_start_index\x18\x01 \x01(\x04R\x0epassStartIndex\x12\x1f\n" +
 	"\vchecked_end\x18\x02 \x01(\fR\n" +
@@ -1353,7 +1395,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\amove_id\x18\t \x01(\x04R\x06moveId\"|\n" +
 	"\bTransfer\x123\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x1b.bulkmover.cluster.v1.ChunkR\x06chunks\x12;\n" +
-	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xf2\x03\n" +
+	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xa3\x04\n" +
 	"\x05Write\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12C\n" +
@@ -1362,7 +1404,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\v2\x15.bulkmover.v1.WriteIDR\x02id\x12'\n" +
 	"\x0fgeneration_size\x18\x06 \x01(\rR\x0egenerationSize\x12(\n" +
 	"\x10is_result_lookup\x18\a \x01(\bR\x0eisResultLookup\x12Q\n" +
-	"\x10batch_conditions\x18\x90\x03 \x03(\v2%.bulkmover.cluster.v1.Write.ConditionR\x0fbatchConditions\x1am\n" +
+	"\x10batch_conditions\x18\x90\x03 \x03(\v2%.bulkmover.cluster.v1.Write.ConditionR\x0fbatchConditions\x12/\n" +
+	"\x13allows_any_prefixes\x18\xb6\x02 \x01(\bR\x11allowsAnyPrefixes\x1am\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eexpected_value\x18\x02 \x01(\fR\rexpectedValue\x12'\n" +
@@ -1382,23 +1425,24 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 
 var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_clusterpb_store_proto_goTypes = []any{
-	(*KeyRange)(nil),           // 0: bulkmover.cluster.v1.KeyRange
-	(*Summary)(nil),            // 1: bulkmover.cluster.v1.Summary
-	(*ResultTable)(nil),        // 2: bulkmover.cluster.v1.ResultTable
-	(*Checkpoint)(nil),         // 3: bulkmover.cluster.v1.Checkpoint
-	(*SnapshotBound)(nil),      // 4: bulkmover.cluster.v1.SnapshotBound
-	(*LogPosition)(nil),        // 5: bulkmover.cluster.v1.LogPosition
-	(*StoreState)(nil),         // 6: bulkmover.cluster.v1.StoreState
-	(*RecordCheck)(nil),        // 7: bulkmover.cluster.v1.RecordCheck
-	(*File)(nil),               // 8: bulkmover.cluster.v1.File
-	(*Chunk)(nil),              // 9: bulkmover.cluster.v1.Chunk
-	(*SnapshotBoundLimit)(nil), // 10: bulkmover.cluster.v1.SnapshotBoundLimit
-	(*ChangeBatch)(nil),        // 11: bulkmover.cluster.v1.ChangeBatch
-	(*Transfer)(nil),           // 12: bulkmover.cluster.v1.Transfer
-	(*Write)(nil),              // 13: bulkmover.cluster.v1.Write
-	(*Write_Condition)(nil),    // 14: bulkmover.cluster.v1.Write.Condition
-	(*messagepb.Mutation)(nil), // 15: bulkmover.v1.Mutation
-	(*messagepb.WriteID)(nil),  // 16: bulkmover.v1.WriteID
+	(*KeyRange)(nil),              // 0: bulkmover.cluster.v1.KeyRange
+	(*Summary)(nil),               // 1: bulkmover.cluster.v1.Summary
+	(*ResultTable)(nil),           // 2: bulkmover.cluster.v1.ResultTable
+	(*Checkpoint)(nil),            // 3: bulkmover.cluster.v1.Checkpoint
+	(*SnapshotBound)(nil),         // 4: bulkmover.cluster.v1.SnapshotBound
+	(*LogPosition)(nil),           // 5: bulkmover.cluster.v1.LogPosition
+	(*StoreState)(nil),            // 6: bulkmover.cluster.v1.StoreState
+	(*RecordCheck)(nil),           // 7: bulkmover.cluster.v1.RecordCheck
+	(*File)(nil),                  // 8: bulkmover.cluster.v1.File
+	(*Chunk)(nil),                 // 9: bulkmover.cluster.v1.Chunk
+	(*SnapshotBoundLimit)(nil),    // 10: bulkmover.cluster.v1.SnapshotBoundLimit
+	(*ChangeBatch)(nil),           // 11: bulkmover.cluster.v1.ChangeBatch
+	(*Transfer)(nil),              // 12: bulkmover.cluster.v1.Transfer
+	(*Write)(nil),                 // 13: bulkmover.cluster.v1.Write
+	(*Write_Condition)(nil),       // 14: bulkmover.cluster.v1.Write.Condition
+	(*messagepb.RangeBounds)(nil), // 15: bulkmover.v1.RangeBounds
+	(*messagepb.Mutation)(nil),    // 16: bulkmover.v1.Mutation
+	(*messagepb.WriteID)(nil),     // 17: bulkmover.v1.WriteID
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	2,  // 0: bulkmover.cluster.v1.Summary.results:type_name -> bulkmover.cluster.v1.ResultTable
@@ -1410,26 +1454,27 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 6: bulkmover.cluster.v1.StoreState.repair:type_name -> bulkmover.cluster.v1.Checkpoint
 	5,  // 7: bulkmover.cluster.v1.StoreState.history:type_name -> bulkmover.cluster.v1.LogPosition
 	7,  // 8: bulkmover.cluster.v1.StoreState.record_check:type_name -> bulkmover.cluster.v1.RecordCheck
-	1,  // 9: bulkmover.cluster.v1.RecordCheck.checked:type_name -> bulkmover.cluster.v1.Summary
-	1,  // 10: bulkmover.cluster.v1.RecordCheck.step_change:type_name -> bulkmover.cluster.v1.Summary
-	0,  // 11: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
-	1,  // 12: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
-	8,  // 13: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
-	10, // 14: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
-	1,  // 15: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
-	8,  // 16: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
-	4,  // 17: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	9,  // 18: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
-	11, // 19: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
-	15, // 20: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
-	14, // 21: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
-	16, // 22: bulkmover.cluster.v1.Write.id:type_name -> bulkmover.v1.WriteID
-	14, // 23: bulkmover.cluster.v1.Write.batch_conditions:type_name -> bulkmover.cluster.v1.Write.Condition
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 9: bulkmover.cluster.v1.StoreState.bounds:type_name -> bulkmover.v1.RangeBounds
+	1,  // 10: bulkmover.cluster.v1.RecordCheck.checked:type_name -> bulkmover.cluster.v1.Summary
+	1,  // 11: bulkmover.cluster.v1.RecordCheck.step_change:type_name -> bulkmover.cluster.v1.Summary
+	0,  // 12: bulkmover.cluster.v1.Chunk.range:type_name -> bulkmover.cluster.v1.KeyRange
+	1,  // 13: bulkmover.cluster.v1.Chunk.summary:type_name -> bulkmover.cluster.v1.Summary
+	8,  // 14: bulkmover.cluster.v1.Chunk.file:type_name -> bulkmover.cluster.v1.File
+	10, // 15: bulkmover.cluster.v1.Chunk.snapshot_bound_limit:type_name -> bulkmover.cluster.v1.SnapshotBoundLimit
+	1,  // 16: bulkmover.cluster.v1.ChangeBatch.exporter_summary:type_name -> bulkmover.cluster.v1.Summary
+	8,  // 17: bulkmover.cluster.v1.ChangeBatch.file:type_name -> bulkmover.cluster.v1.File
+	4,  // 18: bulkmover.cluster.v1.ChangeBatch.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	9,  // 19: bulkmover.cluster.v1.Transfer.chunks:type_name -> bulkmover.cluster.v1.Chunk
+	11, // 20: bulkmover.cluster.v1.Transfer.changes:type_name -> bulkmover.cluster.v1.ChangeBatch
+	16, // 21: bulkmover.cluster.v1.Write.mutations:type_name -> bulkmover.v1.Mutation
+	14, // 22: bulkmover.cluster.v1.Write.condition:type_name -> bulkmover.cluster.v1.Write.Condition
+	17, // 23: bulkmover.cluster.v1.Write.id:type_name -> bulkmover.v1.WriteID
+	14, // 24: bulkmover.cluster.v1.Write.batch_conditions:type_name -> bulkmover.cluster.v1.Write.Condition
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
