@@ -50,42 +50,28 @@ type Mover struct {
 	// IsWarm reports whether the cache of a destination node is ready for the cutover. If it is nil, all are.
 	IsWarm func(nodeID uint64) bool
 
-	calls  *transfer.Calls
-	config Config
+	window
 
-	// move and sourceGroup are the local catalog's content at the latest Step.
-	move        *clusterpb.OutgoingMove
+	// sourceGroup and window.move are the local catalog's content at the latest Step.
 	sourceGroup *clusterpb.GroupAddress
 
 	sources        *transfer.Watcher
 	sourceProposer proposer
-	destination    destination
 	leaderRequests leaderRequests
 	sourceHandover sourceHandover
 	decisionRelay  decisionRelay
-	// session is nil until the destination has begun the move.
-	session *transfer.Session
-	copy    copyState
-	cutover cutoverState
-	meter   meter
+	meter          meter
 
 	// isKeptCopyGone makes a reverse move begin as an ordinary one.
 	isKeptCopyGone bool
-	// abortReason, once set, makes the mover propose an abort until the move is decided.
-	abortReason string
-	// waitReason says why the latest Step started no work; it is empty if nothing prevented it.
-	waitReason string
 }
 
 // New returns a mover for move.
 func New(calls *transfer.Calls, config Config, move *clusterpb.OutgoingMove) *Mover {
 	m := &Mover{
-		calls:          calls,
-		config:         config,
-		move:           move,
+		window:         newWindow(calls, config, move),
 		sources:        transfer.NewWatcher(calls, move.Spec.Partition, move.StoreId),
 		sourceProposer: proposer{calls: calls},
-		destination:    newDestination(calls, move.Spec),
 	}
 	m.sources.Interval = sourceWatchInterval
 	return m
@@ -126,24 +112,8 @@ func (m *Mover) Step(move *clusterpb.OutgoingMove, sourceGroup *clusterpb.GroupA
 	return false
 }
 
-func (m *Mover) abortMove(format string, arguments ...any) {
-	if m.abortReason == "" {
-		m.abortReason = fmt.Sprintf(format, arguments...)
-	}
-}
-
 func (m *Mover) proposeAtSource(command *clusterpb.Command, handle proposalHandler) bool {
 	return m.sourceProposer.proposeCommand(m.config.Address, command, handle)
-}
-
-// proposeAtDestination aborts the move if the destination's catalog rejects command.
-func (m *Mover) proposeAtDestination(command *clusterpb.Command, handle proposalHandler) bool {
-	return m.destination.proposeCommand(command, func(response *clusterpb.ProposeResponse, err error) {
-		if isRejection(err) {
-			m.abortMove("%s", err)
-		}
-		handle(response, err)
-	})
 }
 
 // listExporters returns the source replicas that can export. The leader, which serves the
@@ -221,22 +191,8 @@ func (m *Mover) proposeBeginIncoming(begin *clusterpb.BeginIncoming) {
 			m.isKeptCopyGone = m.isKeptCopyGone || isRejection(err)
 			return
 		}
-		m.endSession()
-		m.destination.resumeIndex = response.StoreLastIndex
-		m.session = transfer.NewSession(m.calls, transfer.SessionConfig{
-			ExporterStoreID: m.move.StoreId, ReceiverStoreID: response.StoreId, Priority: clusterpb.Priority_PRIORITY_MOVE,
-			InlineChunkCount: m.config.LogChunkCount, IsDirect: m.config.IsDirect,
-		})
-		m.session.OnExport = m.chargeRateLimit
+		m.startSession(response.StoreId, response.StoreLastIndex)
 	})
-}
-
-// endSession abandons the window and any cutover attempt, which concern only the session's store.
-func (m *Mover) endSession() {
-	if m.session != nil {
-		m.session.AbandonAll()
-		m.session, m.copy, m.cutover = nil, copyState{}, cutoverState{}
-	}
 }
 
 // stepDecided delivers the decision to the destination and, after a commit, releases the source's

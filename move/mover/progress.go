@@ -112,15 +112,21 @@ func (m *Mover) getCopiedAndTotalBytes() (copiedBytes, totalBytes uint64) {
 	if m.sendsOnlyChanges() {
 		copiedBytes, totalBytes = m.getAppliedChangeBytes(state), m.copy.changeEstimate.totalBytes
 	}
-	if replicas := m.destination.watcher.Replicas; len(replicas) > 0 {
-		var arrivedBytes []uint64
-		for _, replica := range replicas {
-			arrivedBytes = append(arrivedBytes, m.getArrivedBytes(replica.Address, state))
-		}
-		slices.Sort(arrivedBytes)
-		copiedBytes += arrivedBytes[(len(arrivedBytes)-1)/2]
-	}
+	copiedBytes += m.getMajorityBytes(func(address clusterpb.PeerAddress) uint64 { return m.getArrivedBytes(address, state) })
 	return copiedBytes, max(totalBytes, copiedBytes)
+}
+
+// getMajorityBytes returns the most bytes that a majority of the destination's replicas has by getBytes.
+func (w *window) getMajorityBytes(getBytes func(clusterpb.PeerAddress) uint64) uint64 {
+	var byteCounts []uint64
+	for _, replica := range w.destination.watcher.Replicas {
+		byteCounts = append(byteCounts, getBytes(replica.Address))
+	}
+	if len(byteCounts) == 0 {
+		return 0
+	}
+	slices.Sort(byteCounts)
+	return byteCounts[(len(byteCounts)-1)/2]
 }
 
 // getArrivedBytes returns the logical bytes that the replica at address has downloaded beyond state.

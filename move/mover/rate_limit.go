@@ -32,27 +32,27 @@ type rateLimit struct {
 }
 
 // stepRateLimit divides the rate between inline and staged files: each gets half while both need it.
-func (m *Mover) stepRateLimit() {
-	limit, maxRate := &m.copy.rateLimit, m.move.Spec.Options.GetMaxRate()
+func (w *window) stepRateLimit() {
+	limit, maxRate := &w.copy.rateLimit, w.move.Spec.Options.GetMaxRate()
 	inlineRate := float64(maxRate)
-	if slices.ContainsFunc(m.session.Items, func(item *transfer.Item) bool { return len(m.session.ListDownloaders(item)) > 0 }) {
+	if slices.ContainsFunc(w.session.Items, func(item *transfer.Item) bool { return len(w.session.ListDownloaders(item)) > 0 }) {
 		inlineRate /= 2
 	}
-	limit.inlineDebtBytes = max(limit.inlineDebtBytes-inlineRate*m.calls.Now.Sub(limit.repaidAt).Seconds(), 0)
-	if limit.repaidAt = m.calls.Now; maxRate == 0 {
+	limit.inlineDebtBytes = max(limit.inlineDebtBytes-inlineRate*w.calls.Now.Sub(limit.repaidAt).Seconds(), 0)
+	if limit.repaidAt = w.calls.Now; maxRate == 0 {
 		limit.inlineDebtBytes = 0
 	}
-	if m.session.MaxBytesPerSecond = maxRate; m.hasInlineDebt() {
-		m.session.MaxBytesPerSecond = (maxRate + 1) / 2
+	if w.session.MaxBytesPerSecond = maxRate; w.hasInlineDebt() {
+		w.session.MaxBytesPerSecond = (maxRate + 1) / 2
 	}
 }
 
-func (m *Mover) hasInlineDebt() bool { return m.copy.rateLimit.inlineDebtBytes > 0 }
+func (w *window) hasInlineDebt() bool { return w.copy.rateLimit.inlineDebtBytes > 0 }
 
 // isAheadOfRateLimit reports whether the proposal of a change batch must wait. None waits during a freeze.
-func (m *Mover) isAheadOfRateLimit(batch *transfer.Item) bool {
-	return m.cutover.attempt == nil && len(batch.Transfer.ListStagedFiles()) == 0 &&
-		m.copy.rateLimit.inlineDebtBytes > inlineBurstSeconds*float64(m.move.Spec.Options.GetMaxRate())
+func (w *window) isAheadOfRateLimit(batch *transfer.Item) bool {
+	return w.cutover.attempt == nil && len(batch.Transfer.ListStagedFiles()) == 0 &&
+		w.copy.rateLimit.inlineDebtBytes > inlineBurstSeconds*float64(w.move.Spec.Options.GetMaxRate())
 }
 
 func (m *Mover) isRateLimitBelowWriteRate() bool {
@@ -60,23 +60,23 @@ func (m *Mover) isRateLimitBelowWriteRate() bool {
 	return maxRate > 0 && maxRate < m.sources.GetNewestReport().GetWrittenBytesPerSecond()
 }
 
-func (m *Mover) chargeRateLimit(item *transfer.Item) {
-	if m.move.Spec.Options.GetMaxRate() > 0 && len(item.Transfer.ListStagedFiles()) == 0 {
-		m.copy.rateLimit.inlineDebtBytes += float64(item.GetLogicalBytes())
+func (w *window) chargeRateLimit(item *transfer.Item) {
+	if w.move.Spec.Options.GetMaxRate() > 0 && len(item.Transfer.ListStagedFiles()) == 0 {
+		w.copy.rateLimit.inlineDebtBytes += float64(item.GetLogicalBytes())
 	}
 }
 
 // startChunks starts as many chunks as the window and the operator's rate limit allow.
-func (m *Mover) startChunks() {
+func (w *window) startChunks() {
 	maxChunkCount := uint64(math.MaxUint64)
-	if maxRate := m.move.Spec.Options.GetMaxRate(); maxRate > 0 {
-		if m.config.LogChunkCount > 0 && m.hasInlineDebt() {
+	if maxRate := w.move.Spec.Options.GetMaxRate(); maxRate > 0 {
+		if w.config.LogChunkCount > 0 && w.hasInlineDebt() {
 			return
 		}
-		maxChunkCount = minLimitedChunks + maxRate/cmp.Or(m.config.MaxChunkBytes, transfer.ChunkBytes)
+		maxChunkCount = minLimitedChunks + maxRate/cmp.Or(w.config.MaxChunkBytes, transfer.ChunkBytes)
 	}
-	for uint64(m.session.CountChunks()) < maxChunkCount && m.countUncommittedChunks() < cmp.Or(m.config.LogChunkCount, maxUncommittedChunks) &&
-		m.session.StartChunk(keyrange.NewFull(), m.config.MaxChunkBytes) != nil {
+	for uint64(w.session.CountChunks()) < maxChunkCount && w.countUncommittedChunks() < cmp.Or(w.config.LogChunkCount, maxUncommittedChunks) &&
+		w.session.StartChunk(keyrange.NewFull(), w.config.MaxChunkBytes) != nil {
 	}
 }
 

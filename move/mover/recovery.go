@@ -119,6 +119,13 @@ func (m *Mover) detectLostFile() {
 	if incoming := m.destination.latest.Partition.GetIncoming(); incoming.GetId() == m.move.Spec.Id && incoming.Failure != "" {
 		m.abortMove("the destination gave the move up: %s", incoming.Failure)
 	}
+	if m.isEveryReplicaBlocked() {
+		m.abandonStore("no replica of group %d has been able to apply the move for %s: a staged file is lost, or a table is damaged", m.move.Spec.Destination.Id, lostFileTimeout)
+	}
+}
+
+// isEveryReplicaBlocked reports whether no replica has been able to advance for lostFileTimeout.
+func (w *window) isEveryReplicaBlocked() bool {
 	// A replica that is down is not waited for: one that was wiped cannot rejoin while the others lag.
 	canProgress := func(replica *transfer.WatchedReplica) bool {
 		if replica.GetState() == nil {
@@ -131,12 +138,13 @@ func (m *Mover) detectLostFile() {
 		return !replica.Report.WaitingForFile
 	}
 	switch {
-	case slices.ContainsFunc(m.destination.watcher.Replicas, canProgress),
-		!m.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }):
-		m.copy.allBlockedSince = time.Time{}
-	case m.copy.allBlockedSince.IsZero():
-		m.copy.allBlockedSince = m.calls.Now
-	case m.calls.Now.Sub(m.copy.allBlockedSince) > lostFileTimeout:
-		m.abandonStore("no replica of group %d has been able to apply the move for %s: a staged file is lost, or a table is damaged", m.move.Spec.Destination.Id, lostFileTimeout)
+	case slices.ContainsFunc(w.destination.watcher.Replicas, canProgress),
+		!w.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }):
+		w.copy.allBlockedSince = time.Time{}
+	case w.copy.allBlockedSince.IsZero():
+		w.copy.allBlockedSince = w.calls.Now
+	default:
+		return w.calls.Now.Sub(w.copy.allBlockedSince) > lostFileTimeout
 	}
+	return false
 }

@@ -66,22 +66,21 @@ func (b *windowBlock) recordState(now time.Time, copiedBytes uint64, isBlocked b
 
 // excludeWindowBlockers leaves the receivers behind that cost too much of the rate. The cutover then waits up to
 // minorityTimeout for them, so that is done only if the rest of the copy gains more.
-func (m *Mover) excludeWindowBlockers() {
-	blockers := m.session.ListBlockers()
-	block := &m.copy.windowBlock
-	copiedBytes, totalBytes := m.getCopiedAndTotalBytes()
-	lostShare := block.recordState(m.calls.Now, copiedBytes, len(blockers) > 0 && (block.isDraining() || m.session.IsWindowFull()))
+func (w *window) excludeWindowBlockers(copiedBytes, totalBytes uint64) {
+	blockers := w.session.ListBlockers()
+	block := &w.copy.windowBlock
+	lostShare := block.recordState(w.calls.Now, copiedBytes, len(blockers) > 0 && (block.isDraining() || w.session.IsWindowFull()))
 	if lostShare == 0 {
 		return
 	}
 	unblockedSeconds := float64(totalBytes-copiedBytes) / block.unblockedBytes * block.unblockedTime.Seconds()
 	if unblockedSeconds*lostShare > minorityTimeout.Seconds()*(1-lostShare) {
 		for _, address := range blockers {
-			m.excludeReceiver(address)
+			w.excludeReceiver(address)
 		}
 	}
 }
 
-func (m *Mover) excludeReceiver(address clusterpb.PeerAddress) {
-	m.copy.exclusions[address] = exclusion{m.calls.Now.Add(exclusionTime), m.destination.state.AppliedIndex}
+func (w *window) excludeReceiver(address clusterpb.PeerAddress) {
+	w.copy.exclusions[address] = exclusion{w.calls.Now.Add(exclusionTime), w.destination.state.AppliedIndex}
 }
