@@ -108,7 +108,7 @@ func (c *Catalog) activate(index uint64, command *clusterpb.Activate) (Effect, e
 		}
 		return Effect{}, nil
 	case record.GetIncoming().GetPreparedAttempt() < max(command.GetAttempt(), 1):
-		return Effect{}, messagepb.NewInvalid("move %d is not prepared at the destination", id)
+		return Effect{}, newUnpreparedRefusal(id)
 	}
 	c.endRetention(record.StoreId)
 	record.State, record.Redirect = Serving, nil

@@ -116,8 +116,7 @@ func (c *Catalog) checkVacant(name string, id uint64) error {
 		return messagepb.NewInvalid("this group already owns partition %q", name)
 	}
 	if c.isProtectedFrom(record, id) {
-		return messagepb.NewInvalid("this group keeps a superseded copy of partition %q, which operation %d may not replace; "+
-			"save it with 'bulkmover node export', and delete it with 'bulkmover partition discard-copy'", name, id)
+		return c.newQuarantineRefusal(name, id)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (c *Catalog) discardQuarantined(command *clusterpb.DiscardQuarantined) Effe
 }
 
 // isProtectedFrom reports whether record has a quarantined copy that the creation or move with id must not delete.
-// From cluster version 5 on, only DiscardQuarantined and DropPartition delete one. Version 4 lacks the former.
+// From cluster version 5 on, only DiscardQuarantined and DropPartition delete one. Version 4 needs ProtectedThroughId for that.
 func (c *Catalog) isProtectedFrom(record *clusterpb.PartitionRecord, id uint64) bool {
 	return record.GetIncoming().GetIsQuarantined() &&
 		(c.GetClusterVersion() >= clusterpb.ClusterVersion5 || id <= record.Incoming.ProtectedThroughId)

@@ -62,6 +62,7 @@ func (r *Resolver) Step(record *clusterpb.PartitionRecord, store *clusterpb.Stor
 		return false
 	}
 	r.polledAt = r.calls.Now
+	preparedAttempt := record.Incoming.PreparedAttempt
 	for _, address := range record.Incoming.Source.ListAddresses() {
 		if r.calls.IsOutstanding(r.callIDs[address]) {
 			continue
@@ -69,6 +70,10 @@ func (r *Resolver) Step(record *clusterpb.PartitionRecord, store *clusterpb.Stor
 		request := &clusterpb.GetOutgoingMoveRequest{MoveId: r.moveID, RequireLeader: !isPrepared}
 		r.callIDs[address] = transfer.StartCall(r.calls, address, request, resolveTimeout,
 			func(response *clusterpb.GetOutgoingMoveResponse, err error) {
+				if response.GetMove().GetDecision() == catalog.Committed && response.Move.Attempt > preparedAttempt {
+					// This group has lost the preparation. The source can lose the commit too, and then prepare the move again.
+					return
+				}
 				if response.GetMove().GetDecision() != catalog.Undecided {
 					r.outcome = newDecisionCommand(response.Move)
 				} else if err == nil && request.RequireLeader && response.Move == nil &&

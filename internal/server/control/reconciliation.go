@@ -137,8 +137,9 @@ func (r *reconciliation) sendProposal(ctx context.Context, proposal ownership.Pr
 		r.Logger.Error("quarantining a superseded copy of a partition", "partition", quarantine.Partition,
 			"holder_group", target.id, "owner_group", cmp.Or(quarantine.Owner.GetId(), r.getEntry(quarantine.Partition).GetGroup()))
 	}
+	ctx = transport.AddExpectedHistory(ctx, proposal.ExpectedHistory)
 	if proposal.Command.GetApplyDirectoryOwnership() == nil {
-		return target.proposeCommand(transport.AddExpectedHistory(ctx, proposal.ExpectedHistory), proposal.Command)
+		return target.proposeCommand(ctx, proposal.Command)
 	}
 	for {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)

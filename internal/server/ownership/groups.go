@@ -3,6 +3,7 @@ package ownership
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -133,12 +134,7 @@ func (d *decision) selectOwners(cluster []Claim) (owners []Claim, quarantines []
 
 // newRedirectingQuarantine redirects the clients of loser to the one of owners that has all of its keys, if any.
 func (d *decision) newRedirectingQuarantine(loser Claim, owners []Claim) Proposal {
-	// A move that the records or any group know can have started before the quarantine.
-	highestID := d.LastID
-	for _, inventory := range d.readSurvey(1) {
-		highestID = max(highestID, inventory.HighestOperationID)
-	}
-	proposal := newQuarantine(loser, highestID)
+	proposal := newQuarantine(loser)
 	for _, owner := range owners {
 		if command := proposal.Command.GetQuarantinePartition(); loser.isWithin(owner.Bounds) {
 			command.Owner, command.OwnerEpoch = d.getAddress(owner.GroupID), owner.Epoch
@@ -151,11 +147,11 @@ func (d *decision) newRedirectingQuarantine(loser Claim, owners []Claim) Proposa
 	return proposal
 }
 
-// newQuarantine ends claim, and keeps its store. No operation up to protectedThroughID replaces or discards that.
-func newQuarantine(claim Claim, protectedThroughID uint64) Proposal {
+// newQuarantine ends claim, and keeps its store. No creation or move replaces that, even at cluster version 4.
+func newQuarantine(claim Claim) Proposal {
 	return newProposal(claim.GroupID, "quarantine", claim.Name, &clusterpb.Command{Kind: &clusterpb.Command_QuarantinePartition{
 		QuarantinePartition: &clusterpb.QuarantinePartition{
-			Partition: claim.Name, OperationId: claim.OperationID, ProtectedThroughId: protectedThroughID,
+			Partition: claim.Name, OperationId: claim.OperationID, ProtectedThroughId: math.MaxUint64,
 		},
 	}})
 }

@@ -36,13 +36,10 @@ func (s *simulation) reportViolation(format string, arguments ...any) {
 
 // noteUnnoticedFaults takes an applied message. It exempts the cases of known_issue_test.go.
 func (s *simulation) noteUnnoticedFaults(sent message) {
-	switch command := sent.command; {
-	case command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil:
+	if command := sent.command; command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil {
 		// The request has outlived a restore of the control group, whose disks can lack the operation's ID.
 		s.hasReusedID = s.hasReusedID || sent.sentStep < int(s.control.startID)
 		s.hasUnnoticedFault = s.hasUnnoticedFault || s.hasReusedID
-	case command.GetActivate() != nil && sent.sentStep < s.groups[sent.senderID].replacedAt:
-		s.hasUnnoticedFault = s.hasUnnoticedFault || s.control.IsOld
 	}
 }
 
@@ -88,10 +85,10 @@ func (s *simulation) writeRecord(g *simulatedGroup, name string) {
 // checkDeletion takes a store that sent has deleted, and whether the group owned it.
 func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned, wasQuarantined bool) {
 	name, isRecovery := s.names[removed.lineage], sent.command.GetApplyDirectoryOwnership() != nil
-	// Version 4 cannot quarantine an incoming copy, or one that a second restore has brought back since the command was sent.
-	isUnprotected := isRecovery && s.clusterVersion == clusterpb.ClusterVersion4 && (!wasOwned || sent.evidenceStep < s.groups[sent.groupID].replacedAt)
+	// Version 4 cannot quarantine an incoming copy, or one whose quarantine an unnoticed rollback has reverted since.
+	isUnprotected := isRecovery && s.clusterVersion == clusterpb.ClusterVersion4 && (!wasOwned || sent.evidenceStep < s.groups[sent.groupID].rolledBackAt)
 	switch {
-	case wasQuarantined && s.clusterVersion >= clusterpb.ClusterVersion5 && sent.command.GetDropPartition() == nil:
+	case wasQuarantined && sent.command.GetDropPartition() == nil:
 		s.reportViolation("deleted copy: {%v} has deleted the quarantined copy of partition %q from group %d", sent.command, name, sent.groupID)
 	case isUnprotected:
 	case isRecovery && wasOwned && removed.lastWrite != removed.lineage:

@@ -35,11 +35,11 @@ func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 		id := claim.OperationID
 		if isCovered(claim.Name) && !d.isAssigned(claim) && id <= d.LastID &&
 			!slices.Contains(command.IncomingMoveIds, id) && !slices.Contains(command.RevokedMoveIds, id) {
-			quarantines = append(quarantines, newQuarantine(claim, d.getProtectedThroughID(claim)))
+			quarantines = append(quarantines, newQuarantine(claim))
 		}
 	}
 	if d.proposeAll(quarantines...) == nil {
-		d.findings.HasAppliedDirectory = d.proposeAll(newOwnershipProposal(groupID, command)) == nil
+		d.findings.HasAppliedDirectory = d.proposeAll(d.newOwnershipProposal(groupID, command)) == nil
 	}
 }
 
@@ -60,15 +60,6 @@ func (d *decision) getMinStoreOperationID(entry *clusterpb.DirectoryEntry) uint6
 		return 0 // The directory of an earlier release can be wrong about the ID.
 	}
 	return cmp.Or(entry.ServedOperationId, entry.OperationId)
-}
-
-// getProtectedThroughID lets only an open move that brings a later version of the same partition replace the store of claim.
-func (d *decision) getProtectedThroughID(claim Claim) uint64 {
-	move := d.Moves[d.OpenMoveIDs[claim.Name]].GetMove()
-	if move.GetDestinationGroup() == claim.GroupID && d.Entries[claim.Name].GetOperationId() <= claim.OperationID {
-		return move.Id - 1
-	}
-	return d.LastID
 }
 
 func (d *decision) newDirectoryOwnership(groupID uint64) *clusterpb.ApplyDirectoryOwnership {
@@ -98,31 +89,52 @@ func (d *decision) newDirectoryOwnership(groupID uint64) *clusterpb.ApplyDirecto
 	return command
 }
 
-func newOwnershipProposal(groupID uint64, command *clusterpb.ApplyDirectoryOwnership) Proposal {
-	return newProposal(groupID, "apply directory", "",
+// newOwnershipProposal names the group's history, because a later restore can bring back a store that no quarantine has
+// preceded the command for.
+func (d *decision) newOwnershipProposal(groupID uint64, command *clusterpb.ApplyDirectoryOwnership) Proposal {
+	proposal := newProposal(groupID, "apply directory", "",
 		&clusterpb.Command{Kind: &clusterpb.Command_ApplyDirectoryOwnership{ApplyDirectoryOwnership: command}})
+	proposal.ExpectedHistory = d.Groups.GetGroup(groupID).History.Encode()
+	return proposal
 }
 
 // recoverFromGroups lets the groups with waitingIDs keep each claim that no better one overlaps. They serve only once
-// every group that is not declared lost has reported the same claims twice, and every other claim is quarantined.
+// every group that is not declared lost has reported the same claims twice, every other claim is quarantined, and no move
+// that they can have committed before their restore can be activated.
 func (d *decision) recoverFromGroups(waitingIDs []uint64) {
 	first, second, claims := d.readSurvey(0), d.readSurvey(1), d.listStableClaims()
 	isStable := len(claims) == len(first.listClaims()) && len(claims) == len(second.listClaims())
 	for _, id := range d.Groups.ListGroupIDs() {
 		isStable = isStable && (first[id] != nil && second[id] != nil || d.Groups.GetGroup(id).Record.IsDeclaredLost)
 	}
-	var quarantines, completions []Proposal
+	var quarantines, revocations, completions []Proposal
 	for _, cluster := range groupByOverlap(claims) {
-		_, superseded := d.selectOwners(cluster)
+		owners, superseded := d.selectOwners(cluster)
 		quarantines = append(quarantines, superseded...)
+		for _, owner := range owners {
+			if d.isUndecided(owner) {
+				revocations = append(revocations, second.listRevocations(owner.Name)...)
+			}
+		}
 	}
-	if d.proposeAll(quarantines...) != nil || !isStable {
+	// A group refuses a revocation if it has activated the move since the survey. The next round has that claim.
+	if d.proposeAll(quarantines...) != nil || !isStable || d.proposeAll(revocations...) != nil {
 		return
 	}
 	for _, id := range waitingIDs {
 		// This command covers no operation.
 		command := &clusterpb.ApplyDirectoryOwnership{RestoreCount: d.Groups.GetGroup(id).History.RestoreCount}
-		completions = append(completions, newOwnershipProposal(id, command))
+		completions = append(completions, d.newOwnershipProposal(id, command))
 	}
 	d.findings.HasAppliedDirectory = d.proposeAll(completions...) == nil
+}
+
+// listRevocations returns a revocation of each incoming move of name.
+func (s Survey) listRevocations(name string) (revocations []Proposal) {
+	for _, groupID := range slices.Sorted(maps.Keys(s)) {
+		if moveID := s[groupID].IncomingMoveIDs[name]; moveID != 0 {
+			revocations = append(revocations, newRevocation(groupID, name, moveID))
+		}
+	}
+	return revocations
 }

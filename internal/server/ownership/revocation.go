@@ -64,9 +64,13 @@ func (d *decision) revokeMove(reason string) Actions {
 
 func (d *decision) proposeRevocation() error {
 	move := d.move.Move
-	return d.proposeAll(newProposal(move.DestinationGroup, "revoke", "", &clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{
-		RevokeIncoming: &clusterpb.RevokeIncoming{MoveId: move.Id, Partition: move.Partition, PreventsActivation: true},
-	}}))
+	return d.proposeAll(newRevocation(move.DestinationGroup, move.Partition, move.Id))
+}
+
+func newRevocation(groupID uint64, name string, moveID uint64) Proposal {
+	return newProposal(groupID, "revoke", name, &clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{
+		RevokeIncoming: &clusterpb.RevokeIncoming{MoveId: moveID, Partition: name, PreventsActivation: true},
+	}})
 }
 
 // cancelCommittedMove withdraws the abort that the record asks for, because the source has committed attempt. If the

@@ -44,8 +44,8 @@ type simulatedGroup struct {
 	id      uint64
 	backups []groupDisks
 	isDown  bool
-	// replacedAt is the step of the latest restore or rebuild.
-	replacedAt int
+	// rolledBackAt is the step of the latest unnoticed rollback.
+	rolledBackAt int
 	// needsAcceptance means that the disks are old or unproven. acceptedCount is the restore count that its nodes have adopted.
 	needsAcceptance bool
 	acceptedCount   uint64
@@ -141,6 +141,9 @@ func (s *simulation) deliverMessage(sent message) error {
 		(History{g.incarnation, g.acceptedCount}).Supersedes(sent.expectedHistory) {
 		return errUnanswered
 	}
+	if err := s.checkActivation(g, command.GetActivate()); err != nil {
+		return err
+	}
 	for {
 		ownedStoreIDs, quarantinedStoreIDs := g.ownedStoreIDs, g.quarantinedStoreIDs
 		g.index++
@@ -163,6 +166,18 @@ func (s *simulation) deliverMessage(sent message) error {
 			return nil
 		}
 	}
+}
+
+// checkActivation is the check of a leader in package replica. activate may be nil.
+func (s *simulation) checkActivation(g *simulatedGroup, activate *clusterpb.Activate) error {
+	if activate == nil || g.incarnation == 1 && g.acceptedCount == 0 {
+		return nil
+	}
+	address, err := g.catalog.GetActivationSource(activate)
+	if source := s.groups[address.GetId()]; source != nil && (!source.hasLeader() || !catalog.IsCommittedAs(source.catalog.GetMove(activate.MoveId), activate)) {
+		return errUnanswered
+	}
+	return err
 }
 
 func applyToStore(content storeContent, sent message) storeContent {

@@ -220,7 +220,7 @@ func (s *simulation) injectFault(fault event, g *simulatedGroup) {
 			return // The admission notices that.
 		}
 		s.replaceDisks(g, backup.clone())
-		s.hasUnnoticedFault = true
+		s.hasUnnoticedFault, g.rolledBackAt = true, s.step
 	case fault == eventControlRestore && len(c.backups) > 0:
 		s.restoreControl(max(0, len(c.backups)-1-s.random.IntN(2)))
 	case fault == eventDeclaredLost && !g.hasLeader():
@@ -250,7 +250,7 @@ func (s *simulation) replaceDisks(g *simulatedGroup, disks groupDisks) {
 	for _, content := range g.stores {
 		s.lostAt[content.lineage] = s.step
 	}
-	g.groupDisks, g.replacedAt = disks, s.step
+	g.groupDisks = disks
 	g.updateServedStores()
 }
 
@@ -298,10 +298,11 @@ func (s *simulation) needsCancellation(id uint64) bool {
 	})
 }
 
-// In these seeds a rebuilt destination activates a revoked move. They show that only while the simulation's draws stay the same.
+// In the first two seeds a rebuilt destination activates a revoked move, and in the others a restored one receives a late
+// Activate. They show that only while the simulation's draws stay the same.
 func TestSeedsThatHaveFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{53635, 102870} {
+	for _, seed := range []uint64{53635, 102870, 101382, 268858} {
 		if violation := newSimulation(seed, Reconcile).runSteps(); violation != "" {
 			t.Errorf("seed %d at %s", seed, violation)
 		}

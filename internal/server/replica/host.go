@@ -23,23 +23,25 @@ type storage struct {
 // newMoveConfig makes the replica a host of package move.
 func (r *Replica) newMoveConfig() move.Config {
 	config := r.config
-	execute := grpcpeer.NewExecutor(func(address clusterpb.PeerAddress) (grpc.ClientConnInterface, error) {
-		return config.Pool.Get(address, transport.ClassControl)
-	})
 	return move.Config{
-		Address: clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
-		Group:   r,
-		Storage: storage{partition.Directory{Engine: config.Engine, Path: r.getStoresDirectory()}, r},
-		CallPeer: func(ctx context.Context, call transfer.Call) (proto.Message, error) {
-			if call.UnreachableLeaderID != 0 {
-				ctx = transport.WithUnreachableNode(ctx, call.UnreachableLeaderID)
-			}
-			if command, _ := call.Request.(*clusterpb.Command); command.GetBeginIncoming() != nil {
-				ctx = r.addControlIncarnation(ctx)
-			}
-			return execute(ctx, call)
-		},
-		Bulk: config.Bulk, Staging: config.Staging, Budget: config.Budget, Logger: config.Logger, ActiveVersion: config.ActiveVersion,
+		Address:  clusterpb.NewPeerAddress(config.Group, config.NodeID, config.Address),
+		Group:    r,
+		Storage:  storage{partition.Directory{Engine: config.Engine, Path: r.getStoresDirectory()}, r},
+		CallPeer: r.callPeer,
+		Bulk:     config.Bulk, Staging: config.Staging, Budget: config.Budget, Logger: config.Logger, ActiveVersion: config.ActiveVersion,
 		Mover: config.Mover, NewWarmer: config.NewWarmer, MaxQueuedBytes: config.Resources.ApplyQueueBytes,
 	}
+}
+
+// callPeer is the replica's transfer.Executor.
+func (r *Replica) callPeer(ctx context.Context, call transfer.Call) (proto.Message, error) {
+	if call.UnreachableLeaderID != 0 {
+		ctx = transport.WithUnreachableNode(ctx, call.UnreachableLeaderID)
+	}
+	if command, _ := call.Request.(*clusterpb.Command); command.GetBeginIncoming() != nil {
+		ctx = r.addControlIncarnation(ctx)
+	}
+	return grpcpeer.NewExecutor(func(address clusterpb.PeerAddress) (grpc.ClientConnInterface, error) {
+		return r.config.Pool.Get(address, transport.ClassControl)
+	})(ctx, call)
 }

@@ -113,7 +113,14 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 	if err := r.checkExpectedHistory(ctx); err != nil {
 		return move.Result{}, err
 	}
+	if err := r.checkQuarantineIsKept(ctx, command); err != nil {
+		return move.Result{}, err
+	}
 	switch kind := command.Kind.(type) {
+	case *clusterpb.Command_Activate:
+		if err := r.checkActivation(ctx, kind.Activate); err != nil {
+			return move.Result{}, err
+		}
 	case *clusterpb.Command_CreatePartition:
 		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
 		kind.CreatePartition.WritePosition = storemachine.NewWritePosition(kind.CreatePartition.Id)

@@ -1,0 +1,99 @@
+package ownership
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// See journal/late-activation.md.
+
+// newActivation returns the Activate of committed move id, from group 1 to group 2.
+func (s script) newActivation(id uint64) message {
+	move := s.groups[1].catalog.GetMove(id)
+	activate := &clusterpb.Activate{MoveId: id, Partition: "p", Attempt: move.Attempt, Summary: move.Summary}
+	return message{groupID: 2, senderID: 1, command: &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: activate}}}
+}
+
+func (s script) expectOnlyGroup1Serves(late message) {
+	s.t.Helper()
+	_ = s.deliverMessage(late)
+	if ids := s.listServingGroups("p"); !slices.Equal(ids, []uint64{1}) {
+		s.t.Errorf("groups %v serve after {%v}; expected [1]", ids, late.command)
+	}
+}
+
+func TestActivationOfARestoredSourceIsRefusedUnderOldRecords(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.applyCommand(1, newCreateCommand("p", 1))
+	sourceBackup := s.groups[1].clone()
+	s.commitMove(2, 1, 2)
+	late, destinationBackup := s.newActivation(2), s.groups[2].clone()
+	s.restoreGroup(1, sourceBackup)
+	s.expectOnlyGroup1Serves(late)
+	s.restoreGroup(2, destinationBackup) // This loses the revocation.
+	s.expectOnlyGroup1Serves(late)
+}
+
+func TestActivationIsRefusedAfterRestoredGroupsHavePreparedTheMoveAgain(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.applyCommand(1, newCreateCommand("p", 1))
+	s.applyCommand(1, NewPutMoveCommand(&clusterpb.MoveSpec{Id: 2, Partition: "p", Destination: &clusterpb.GroupAddress{Id: 2}}))
+	sourceBackup, destinationBackup := s.groups[1].clone(), s.groups[2].clone()
+	s.commitMove(2, 1, 2)
+	late := s.newActivation(2)
+	s.restoreGroup(2, destinationBackup)
+	s.restoreGroup(1, sourceBackup)
+	for range 3 {
+		s.stepMover(s.groups[1], 2)
+	}
+	if attempt := s.groups[2].catalog.GetPartition("p").GetIncoming().GetPreparedAttempt(); attempt < late.command.GetActivate().Attempt {
+		t.Fatalf("the destination has prepared attempt %d; expected at least that of {%v}", attempt, late.command)
+	}
+	s.expectOnlyGroup1Serves(late)
+}
+
+func newScriptAtVersion4(t *testing.T) script {
+	s := script{newSimulation(0, Reconcile), t} // An even seed has version 4.
+	s.isHealed = true
+	s.runControl()
+	return s
+}
+
+func TestCreationKeepsAQuarantinedCopyAtClusterVersion4(t *testing.T) {
+	t.Parallel()
+	s := newScriptAtVersion4(t)
+	s.applyCommand(1, newCreateCommand("p", 1))
+	s.applyCommand(1, newQuarantine(Claim{GroupID: 1, Name: "p", OperationID: 1}).Command)
+	if err := s.deliverMessage(message{groupID: 1, command: newCreateCommand("p", 2)}); !isRejected(err) || s.groups[1].catalog.GetStore(1) == nil {
+		t.Errorf("creation 2 has returned %v, and store 1 is {%v}; expected a refusal and the store", err, s.groups[1].catalog.GetStore(1))
+	}
+}
+
+func TestDirectoryOwnershipOfAnEarlierRestoreDeletesNoCopyAtClusterVersion4(t *testing.T) {
+	t.Parallel()
+	s := newScriptAtVersion4(t)
+	var late message
+	s.reconcile = editActions(func(_ *Records, actions *Actions) {
+		for _, proposal := range actions.Proposals {
+			if proposal.Command.GetApplyDirectoryOwnership() != nil {
+				late = message{groupID: proposal.GroupID, command: proposal.Command, expectedHistory: proposal.ExpectedHistory}
+			}
+		}
+	})
+	s.requestCreation("p", 1)
+	s.stepIntent("p")
+	backup := s.groups[1].clone()
+	delete(s.control.Entries, "p")
+	s.restoreGroup(1, backup.clone())
+	s.replaceDisks(s.groups[1], backup)
+	s.groups[1].needsAcceptance = true
+	s.step++
+	s.startGroup(s.groups[1])
+	if err := s.deliverMessage(late); err == nil || s.groups[1].catalog.GetStore(1) == nil {
+		t.Errorf("{%v} has returned %v, and store 1 is {%v}; expected a refusal and the store", late.command, err, s.groups[1].catalog.GetStore(1))
+	}
+}

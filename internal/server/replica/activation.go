@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+	"github.com/porchester-graph/bulkmover/move/transfer"
+)
+
+// A restored source serves a moving partition again only after a revocation here, or if this group has not prepared the
+// move and so cannot have received a commit. A group that has itself been restored or rebuilt can have lost either fact.
+// It therefore trusts no Activate: it reads the commit from the source while it is prepared, so a later restore of the
+// source finds it prepared. See journal/late-activation.md.
+
+// commitReadTimeout bounds one attempt. The mover and the resolver both repeat a refused Activate.
+const commitReadTimeout = 400 * time.Millisecond
+
+// hasFirstHistory reports whether the group is known to have had no forced recovery and no rebuild.
+func (r *Replica) hasFirstHistory() bool {
+	progress := r.control.progress.Load()
+	if r.peers.restoreCount > 0 || progress == nil {
+		return r.peers.restoreCount == 0 && r.config.GetGroupProgress == nil
+	}
+	return len(progress.SupersededIncarnations) == 0 && (progress.Incarnation == 0 || progress.Incarnation == r.getIncarnation())
+}
+
+// checkActivation returns a refusal if activate can deliver a commit that its source has lost.
+func (r *Replica) checkActivation(ctx context.Context, activate *clusterpb.Activate) error {
+	if r.hasFirstHistory() {
+		return nil
+	}
+	var source *clusterpb.GroupAddress
+	if err := r.checkCurrentCatalog(ctx, func(current *catalog.Catalog) (err error) {
+		source, err = current.GetActivationSource(activate)
+		return err
+	}); err != nil || source == nil {
+		return err
+	}
+	// Every node of the source can have been replaced since the move began.
+	if r.confirmCommit(ctx, source, activate) || r.confirmCommit(ctx, r.fetchGroupAddress(ctx, source.Id), activate) {
+		return nil
+	}
+	return bulkmoverpb.NewUnavailable("no replica of group %d has confirmed the commit of move %d at attempt %d",
+		source.Id, activate.MoveId, activate.Attempt)
+}
+
+// confirmCommit reports whether a replica of source, which can be nil, has the commit that activate delivers.
+func (r *Replica) confirmCommit(ctx context.Context, source *clusterpb.GroupAddress, activate *clusterpb.Activate) bool {
+	ctx, cancel := context.WithTimeout(ctx, commitReadTimeout)
+	defer cancel()
+	addresses := source.ListAddresses()
+	confirmations := make(chan bool, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			response, _ := r.callPeer(ctx, transfer.Call{Address: address, Request: &clusterpb.GetOutgoingMoveRequest{MoveId: activate.MoveId}})
+			outgoing, _ := response.(*clusterpb.GetOutgoingMoveResponse)
+			confirmations <- catalog.IsCommittedAs(outgoing.GetMove(), activate)
+		}()
+	}
+	for range addresses {
+		if <-confirmations {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+)
+
+// The leader makes these checks before it logs a command. They do not change what Apply does with a logged one, so they
+// hold at every cluster version.
+
+// CheckQuarantineIsKept returns a refusal if command is a creation or the start of a move, and its partition has a
+// quarantined copy here. At cluster version 4, Apply protects only the copies that a later release has quarantined.
+func (c *Catalog) CheckQuarantineIsKept(command *clusterpb.Command) error {
+	name := cmp.Or(command.GetCreatePartition().GetPartition(), command.GetBeginIncoming().GetPartition())
+	id := cmp.Or(command.GetCreatePartition().GetId(), command.GetBeginIncoming().GetMoveId())
+	if record := c.state.Partitions[name]; record.GetIncoming().GetIsQuarantined() && id > record.HighestId {
+		return c.newQuarantineRefusal(name, id)
+	}
+	return nil
+}
+
+// GetActivationSource returns the source of the move if activate would make the group serve its partition. It returns
+// nil if no later state of the catalog lets it do that, and a refusal if only a later state can.
+func (c *Catalog) GetActivationSource(activate *clusterpb.Activate) (*clusterpb.GroupAddress, error) {
+	record := c.getIncoming(activate.GetPartition(), activate.GetMoveId())
+	switch {
+	case record.GetIncoming().GetIsRevoked(), record == nil && activate.GetMoveId() <= c.getHighestID(activate.GetPartition()):
+		return nil, nil
+	case record.GetIncoming().GetPreparedAttempt() < max(activate.GetAttempt(), 1):
+		return nil, newUnpreparedRefusal(activate.GetMoveId())
+	}
+	return proto.CloneOf(record.Incoming.Source), nil
+}
+
+// IsCommittedAs reports whether move, which is the source's record or nil, has the commit that activate delivers.
+func IsCommittedAs(move *clusterpb.OutgoingMove, activate *clusterpb.Activate) bool {
+	return move.GetDecision() == Committed && move.Attempt == activate.GetAttempt() && proto.Equal(move.Summary, activate.GetSummary())
+}
+
+func newUnpreparedRefusal(moveID uint64) error {
+	return messagepb.NewInvalid("move %d is not prepared at the destination", moveID)
+}
+
+func (c *Catalog) newQuarantineRefusal(name string, id uint64) error {
+	condition := ""
+	if c.GetClusterVersion() < clusterpb.ClusterVersion5 {
+		condition = " after 'bulkmover cluster finalize-upgrade', or choose another group"
+	}
+	return messagepb.NewInvalid("this group keeps a superseded copy of partition %q, which operation %d may not replace; "+
+		"save it with 'bulkmover node export', and delete it with 'bulkmover partition discard-copy'%s", name, id, condition)
+}
