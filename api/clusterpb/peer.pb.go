@@ -173,8 +173,14 @@ type ReplicaStatus struct {
 	IsLogCopied bool `protobuf:"varint,80,opt,name=is_log_copied,json=isLogCopied,proto3" json:"is_log_copied,omitempty"`
 	// Whether the sender led with a log that contradicts the control group's record. A running receiver repeats its admission.
 	HasDetectedRollback bool `protobuf:"varint,81,opt,name=has_detected_rollback,json=hasDetectedRollback,proto3" json:"has_detected_rollback,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The ID of the sender's start, once that start needs the receiver to spend the sender's ShutdownToken.
+	SpenderStartId uint64 `protobuf:"varint,420,opt,name=spender_start_id,json=spenderStartId,proto3" json:"spender_start_id,omitempty"`
+	// Only in the last request of a replica that is shutting down: the token that the receiver is to hold.
+	OfferedToken *ShutdownToken `protobuf:"bytes,421,opt,name=offered_token,json=offeredToken,proto3" json:"offered_token,omitempty"`
+	// Only in an answer: the caller's token, if the sender holds one.
+	HeldToken     *HeldToken `protobuf:"bytes,422,opt,name=held_token,json=heldToken,proto3" json:"held_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -410,6 +416,27 @@ func (x *ReplicaStatus) GetHasDetectedRollback() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetSpenderStartId() uint64 {
+	if x != nil {
+		return x.SpenderStartId
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetOfferedToken() *ShutdownToken {
+	if x != nil {
+		return x.OfferedToken
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetHeldToken() *HeldToken {
+	if x != nil {
+		return x.HeldToken
+	}
+	return nil
+}
+
 // PacingReport connects a group's members to its leader's pacing controller.
 type PacingReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -539,8 +566,10 @@ type ReplicaMetadata struct {
 	RestoredNodeIds []uint64 `protobuf:"varint,21,rep,packed,name=restored_node_ids,json=restoredNodeIds,proto3" json:"restored_node_ids,omitempty"`
 	// The only sync marker that can prove this log; empty if the latest start had none, or an earlier release wrote the log.
 	SyncMarkerPath []byte `protobuf:"bytes,80,opt,name=sync_marker_path,json=syncMarkerPath,proto3" json:"sync_marker_path,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Present from a clean shutdown beside an absent voter until the next admission. Needs cluster version 5.
+	ShutdownToken *ShutdownToken `protobuf:"bytes,420,opt,name=shutdown_token,json=shutdownToken,proto3" json:"shutdown_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -674,6 +703,13 @@ func (x *ReplicaMetadata) GetRestoredNodeIds() []uint64 {
 func (x *ReplicaMetadata) GetSyncMarkerPath() []byte {
 	if x != nil {
 		return x.SyncMarkerPath
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetShutdownToken() *ShutdownToken {
+	if x != nil {
+		return x.ShutdownToken
 	}
 	return nil
 }
@@ -2708,9 +2744,9 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\x1a\x1eclusterpb/shutdown_token.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xcd\v\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\x84\r\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2745,7 +2781,11 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\vflush_index\x18\x1e \x01(\x04R\n" +
 	"flushIndex\x12\"\n" +
 	"\ris_log_copied\x18P \x01(\bR\visLogCopied\x122\n" +
-	"\x15has_detected_rollback\x18Q \x01(\bR\x13hasDetectedRollback\x1an\n" +
+	"\x15has_detected_rollback\x18Q \x01(\bR\x13hasDetectedRollback\x12)\n" +
+	"\x10spender_start_id\x18\xa4\x03 \x01(\x04R\x0espenderStartId\x12I\n" +
+	"\roffered_token\x18\xa5\x03 \x01(\v2#.bulkmover.cluster.v1.ShutdownTokenR\fofferedToken\x12?\n" +
+	"\n" +
+	"held_token\x18\xa6\x03 \x01(\v2\x1f.bulkmover.cluster.v1.HeldTokenR\theldToken\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xc0\x02\n" +
@@ -2757,7 +2797,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +
-	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xa8\a\n" +
+	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf5\a\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2775,7 +2815,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x11accepted_recovery\x18\f \x01(\v2&.bulkmover.cluster.v1.AcceptedRecoveryR\x10acceptedRecovery\x12*\n" +
 	"\x11unproven_start_id\x18\x14 \x01(\x04R\x0funprovenStartId\x12*\n" +
 	"\x11restored_node_ids\x18\x15 \x03(\x04R\x0frestoredNodeIds\x12(\n" +
-	"\x10sync_marker_path\x18P \x01(\fR\x0esyncMarkerPath\x1an\n" +
+	"\x10sync_marker_path\x18P \x01(\fR\x0esyncMarkerPath\x12K\n" +
+	"\x0eshutdown_token\x18\xa4\x03 \x01(\v2#.bulkmover.cluster.v1.ShutdownTokenR\rshutdownToken\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"O\n" +
@@ -2995,21 +3036,23 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*messagepb.NodeStatus)(nil),      // 35: bulkmover.v1.NodeStatus
 	(*LeadershipReport)(nil),          // 36: bulkmover.cluster.v1.LeadershipReport
 	(*LogPosition)(nil),               // 37: bulkmover.cluster.v1.LogPosition
-	(*LogState)(nil),                  // 38: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),              // 39: bulkmover.cluster.v1.GroupAddress
-	(*GroupProgress)(nil),             // 40: bulkmover.cluster.v1.GroupProgress
-	(*OutgoingMove)(nil),              // 41: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),    // 42: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                   // 43: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),           // 44: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),               // 45: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                // 46: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                  // 47: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 48: bulkmover.cluster.v1.Transfer
-	(*messagepb.Mutation)(nil),        // 49: bulkmover.v1.Mutation
-	(*File)(nil),                      // 50: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 51: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 52: bulkmover.cluster.v1.SnapshotBound
+	(*ShutdownToken)(nil),             // 38: bulkmover.cluster.v1.ShutdownToken
+	(*HeldToken)(nil),                 // 39: bulkmover.cluster.v1.HeldToken
+	(*LogState)(nil),                  // 40: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),              // 41: bulkmover.cluster.v1.GroupAddress
+	(*GroupProgress)(nil),             // 42: bulkmover.cluster.v1.GroupProgress
+	(*OutgoingMove)(nil),              // 43: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 44: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 45: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),           // 46: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 47: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 48: bulkmover.cluster.v1.StoreState
+	(*KeyRange)(nil),                  // 49: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 50: bulkmover.cluster.v1.Transfer
+	(*messagepb.Mutation)(nil),        // 51: bulkmover.v1.Mutation
+	(*File)(nil),                      // 52: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 53: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 54: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	34, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
@@ -3020,53 +3063,56 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	36, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
 	34, // 6: bulkmover.cluster.v1.ReplicaStatus.newest_members:type_name -> bulkmover.cluster.v1.Member
 	37, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
-	34, // 8: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	31, // 9: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	34, // 10: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	38, // 11: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	7,  // 12: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
-	5,  // 13: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
-	6,  // 14: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
-	37, // 15: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
-	32, // 16: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
-	39, // 17: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	39, // 18: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
-	40, // 19: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
-	41, // 20: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	42, // 21: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	43, // 22: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	43, // 23: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	34, // 24: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	44, // 25: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	45, // 26: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	46, // 27: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	19, // 28: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	43, // 29: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
-	46, // 30: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
-	47, // 31: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 32: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	47, // 33: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	33, // 34: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 35: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	48, // 36: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 37: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 38: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	50, // 39: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	50, // 40: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	25, // 41: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 42: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	25, // 43: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	23, // 44: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	48, // 45: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	46, // 46: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	51, // 47: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	51, // 48: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	52, // 49: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	38, // 8: bulkmover.cluster.v1.ReplicaStatus.offered_token:type_name -> bulkmover.cluster.v1.ShutdownToken
+	39, // 9: bulkmover.cluster.v1.ReplicaStatus.held_token:type_name -> bulkmover.cluster.v1.HeldToken
+	34, // 10: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	31, // 11: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	34, // 12: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	40, // 13: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	7,  // 14: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
+	5,  // 15: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
+	38, // 16: bulkmover.cluster.v1.ReplicaMetadata.shutdown_token:type_name -> bulkmover.cluster.v1.ShutdownToken
+	6,  // 17: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
+	37, // 18: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
+	32, // 19: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	41, // 20: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	41, // 21: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
+	42, // 22: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	43, // 23: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	44, // 24: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	45, // 25: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	45, // 26: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	34, // 27: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	46, // 28: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	47, // 29: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	48, // 30: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	19, // 31: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	45, // 32: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
+	48, // 33: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
+	49, // 34: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	49, // 35: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	49, // 36: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	33, // 37: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 38: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	50, // 39: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	48, // 40: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	51, // 41: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	52, // 42: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	52, // 43: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	25, // 44: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 45: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	25, // 46: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	23, // 47: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	50, // 48: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	48, // 49: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	53, // 50: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	53, // 51: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	54, // 52: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -3078,6 +3124,7 @@ func file_clusterpb_peer_proto_init() {
 	file_clusterpb_leadership_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_group_progress_proto_init()
+	file_clusterpb_shutdown_token_proto_init()
 	file_clusterpb_peer_proto_msgTypes[21].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),
