@@ -176,6 +176,9 @@ const (
 	Admin_DropPartition_FullMethodName     = "/bulkmover.v1.Admin/DropPartition"
 	Admin_DiscardCopy_FullMethodName       = "/bulkmover.v1.Admin/DiscardCopy"
 	Admin_VerifyPartition_FullMethodName   = "/bulkmover.v1.Admin/VerifyPartition"
+	Admin_BeginRestore_FullMethodName      = "/bulkmover.v1.Admin/BeginRestore"
+	Admin_UpdateRestore_FullMethodName     = "/bulkmover.v1.Admin/UpdateRestore"
+	Admin_RecordBackup_FullMethodName      = "/bulkmover.v1.Admin/RecordBackup"
 	Admin_StartMove_FullMethodName         = "/bulkmover.v1.Admin/StartMove"
 	Admin_GetMove_FullMethodName           = "/bulkmover.v1.Admin/GetMove"
 	Admin_ListMoves_FullMethodName         = "/bulkmover.v1.Admin/ListMoves"
@@ -210,6 +213,12 @@ type AdminClient interface {
 	DiscardCopy(ctx context.Context, in *DiscardCopyRequest, opts ...grpc.CallOption) (*Empty, error)
 	// VerifyPartition rescans every replica at one version.
 	VerifyPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Verification, error)
+	// BeginRestore reserves a name for a partition whose records the caller then copies into its group. It returns the
+	// unfinished restore of the same content, if there is one.
+	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
+	UpdateRestore(ctx context.Context, in *UpdateRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
+	// RecordBackup raises Partition.last_backup_unix_ms.
+	RecordBackup(ctx context.Context, in *RecordBackupRequest, opts ...grpc.CallOption) (*Empty, error)
 	StartMove(ctx context.Context, in *StartMoveRequest, opts ...grpc.CallOption) (*Move, error)
 	GetMove(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*Move, error)
 	ListMoves(ctx context.Context, in *ListMovesRequest, opts ...grpc.CallOption) (*ListMovesResponse, error)
@@ -323,6 +332,36 @@ func (c *adminClient) VerifyPartition(ctx context.Context, in *PartitionRequest,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Verification)
 	err := c.cc.Invoke(ctx, Admin_VerifyPartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Restore, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Restore)
+	err := c.cc.Invoke(ctx, Admin_BeginRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) UpdateRestore(ctx context.Context, in *UpdateRestoreRequest, opts ...grpc.CallOption) (*Restore, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Restore)
+	err := c.cc.Invoke(ctx, Admin_UpdateRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RecordBackup(ctx context.Context, in *RecordBackupRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_RecordBackup_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -478,6 +517,12 @@ type AdminServer interface {
 	DiscardCopy(context.Context, *DiscardCopyRequest) (*Empty, error)
 	// VerifyPartition rescans every replica at one version.
 	VerifyPartition(context.Context, *PartitionRequest) (*Verification, error)
+	// BeginRestore reserves a name for a partition whose records the caller then copies into its group. It returns the
+	// unfinished restore of the same content, if there is one.
+	BeginRestore(context.Context, *BeginRestoreRequest) (*Restore, error)
+	UpdateRestore(context.Context, *UpdateRestoreRequest) (*Restore, error)
+	// RecordBackup raises Partition.last_backup_unix_ms.
+	RecordBackup(context.Context, *RecordBackupRequest) (*Empty, error)
 	StartMove(context.Context, *StartMoveRequest) (*Move, error)
 	GetMove(context.Context, *MoveRequest) (*Move, error)
 	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
@@ -533,6 +578,15 @@ func (UnimplementedAdminServer) DiscardCopy(context.Context, *DiscardCopyRequest
 }
 func (UnimplementedAdminServer) VerifyPartition(context.Context, *PartitionRequest) (*Verification, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyPartition not implemented")
+}
+func (UnimplementedAdminServer) BeginRestore(context.Context, *BeginRestoreRequest) (*Restore, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginRestore not implemented")
+}
+func (UnimplementedAdminServer) UpdateRestore(context.Context, *UpdateRestoreRequest) (*Restore, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateRestore not implemented")
+}
+func (UnimplementedAdminServer) RecordBackup(context.Context, *RecordBackupRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordBackup not implemented")
 }
 func (UnimplementedAdminServer) StartMove(context.Context, *StartMoveRequest) (*Move, error) {
 	return nil, status.Error(codes.Unimplemented, "method StartMove not implemented")
@@ -752,6 +806,60 @@ func _Admin_VerifyPartition_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).VerifyPartition(ctx, req.(*PartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_BeginRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).BeginRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_BeginRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).BeginRestore(ctx, req.(*BeginRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_UpdateRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).UpdateRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_UpdateRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).UpdateRestore(ctx, req.(*UpdateRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RecordBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecordBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecordBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecordBackup(ctx, req.(*RecordBackupRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1032,6 +1140,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VerifyPartition",
 			Handler:    _Admin_VerifyPartition_Handler,
+		},
+		{
+			MethodName: "BeginRestore",
+			Handler:    _Admin_BeginRestore_Handler,
+		},
+		{
+			MethodName: "UpdateRestore",
+			Handler:    _Admin_UpdateRestore_Handler,
+		},
+		{
+			MethodName: "RecordBackup",
+			Handler:    _Admin_RecordBackup_Handler,
 		},
 		{
 			MethodName: "StartMove",

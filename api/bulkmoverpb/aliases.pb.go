@@ -41,6 +41,15 @@ const MoveState_MOVE_STATE_ABORTED = messagepb.MoveState_MOVE_STATE_ABORTED
 var MoveState_name = messagepb.MoveState_name
 var MoveState_value = messagepb.MoveState_value
 
+type UpdateRestoreRequest_Action = messagepb.UpdateRestoreRequest_Action
+
+const UpdateRestoreRequest_ACTION_RENEW = messagepb.UpdateRestoreRequest_ACTION_RENEW
+const UpdateRestoreRequest_ACTION_COMMIT = messagepb.UpdateRestoreRequest_ACTION_COMMIT
+const UpdateRestoreRequest_ACTION_ABORT = messagepb.UpdateRestoreRequest_ACTION_ABORT
+
+var UpdateRestoreRequest_Action_name = messagepb.UpdateRestoreRequest_Action_name
+var UpdateRestoreRequest_Action_value = messagepb.UpdateRestoreRequest_Action_value
+
 type Empty = messagepb.Empty
 type GetSequenceNumberResponse = messagepb.GetSequenceNumberResponse
 type LookupRequest = messagepb.LookupRequest
@@ -82,6 +91,11 @@ type ReplaceNodeRequest = messagepb.ReplaceNodeRequest
 type RemoveNodeRequest = messagepb.RemoveNodeRequest
 type TransferLeaderRequest = messagepb.TransferLeaderRequest
 type OperationOrigin = messagepb.OperationOrigin
+type RestoreContent = messagepb.RestoreContent
+type BeginRestoreRequest = messagepb.BeginRestoreRequest
+type UpdateRestoreRequest = messagepb.UpdateRestoreRequest
+type Restore = messagepb.Restore
+type RecordBackupRequest = messagepb.RecordBackupRequest
 type GroupInventory_OwnedPartition = messagepb.GroupInventory_OwnedPartition
 type GroupRegistry_NodeList = messagepb.GroupRegistry_NodeList
 type Verification_Replica = messagepb.Verification_Replica

@@ -26,7 +26,7 @@ var File_clustergrpc_services_proto protoreflect.FileDescriptor
 
 const file_clustergrpc_services_proto_rawDesc = "" +
 	"\n" +
-	"\x1aclustergrpc/services.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x14clusterpb/peer.proto\x1a clusterpb/replica_recovery.proto\x1a\x1eclusterpb/group_progress.proto2]\n" +
+	"\x1aclustergrpc/services.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x16clusterpb/backup.proto\x1a\x14clusterpb/bulk.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x14clusterpb/peer.proto\x1a clusterpb/replica_recovery.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto2]\n" +
 	"\rRaftTransport\x12L\n" +
 	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x1f.bulkmover.cluster.v1.RaftBatch(\x010\x012\xa4\x0f\n" +
 	"\x04Peer\x12Z\n" +
@@ -56,7 +56,20 @@ const file_clustergrpc_services_proto_rawDesc = "" +
 	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.Empty2\xbb\x01\n" +
 	"\x10ProgressRecorder\x12f\n" +
 	"\x10GetGroupProgress\x12-.bulkmover.cluster.v1.GetGroupProgressRequest\x1a#.bulkmover.cluster.v1.GroupProgress\x12?\n" +
-	"\rAnnounceGroup\x12\x19.bulkmover.v1.GroupStatus\x1a\x13.bulkmover.v1.EmptyB7Z5github.com/porchester-graph/bulkmover/api/clustergrpcb\x06proto3"
+	"\rAnnounceGroup\x12\x19.bulkmover.v1.GroupStatus\x1a\x13.bulkmover.v1.Empty2\xf7\x06\n" +
+	"\x06Backup\x12b\n" +
+	"\vHoldChanges\x12(.bulkmover.cluster.v1.HoldChangesRequest\x1a).bulkmover.cluster.v1.HoldChangesResponse\x12T\n" +
+	"\bReadFile\x12%.bulkmover.cluster.v1.ReadFileRequest\x1a\x1f.bulkmover.cluster.v1.FileBlock0\x01\x12M\n" +
+	"\vUploadChunk\x12\x1f.bulkmover.cluster.v1.FileBlock\x1a\x1b.bulkmover.cluster.v1.Chunk(\x01\x12O\n" +
+	"\aPropose\x12\x1d.bulkmover.cluster.v1.Command\x1a%.bulkmover.cluster.v1.ProposeResponse\x12X\n" +
+	"\n" +
+	"WatchStore\x12'.bulkmover.cluster.v1.WatchStoreRequest\x1a!.bulkmover.cluster.v1.StoreReport\x12_\n" +
+	"\n" +
+	"SplitRange\x12'.bulkmover.cluster.v1.SplitRangeRequest\x1a(.bulkmover.cluster.v1.SplitRangeResponse\x12S\n" +
+	"\x06Export\x12#.bulkmover.cluster.v1.ExportRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12P\n" +
+	"\rReleaseExport\x12*.bulkmover.cluster.v1.ReleaseExportRequest\x1a\x13.bulkmover.v1.Empty\x12Y\n" +
+	"\tStageFile\x12&.bulkmover.cluster.v1.StageFileRequest\x1a\".bulkmover.cluster.v1.CallProgress0\x01\x12V\n" +
+	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.EmptyB7Z5github.com/porchester-graph/bulkmover/api/clustergrpcb\x06proto3"
 
 var file_clustergrpc_services_proto_goTypes = []any{
 	(*clusterpb.RaftBatch)(nil),                 // 0: bulkmover.cluster.v1.RaftBatch
@@ -82,18 +95,23 @@ var file_clustergrpc_services_proto_goTypes = []any{
 	(*clusterpb.LimitStagingRateRequest)(nil),   // 20: bulkmover.cluster.v1.LimitStagingRateRequest
 	(*clusterpb.GetGroupProgressRequest)(nil),   // 21: bulkmover.cluster.v1.GetGroupProgressRequest
 	(*messagepb.GroupStatus)(nil),               // 22: bulkmover.v1.GroupStatus
-	(*clusterpb.ReadLogEntriesResponse)(nil),    // 23: bulkmover.cluster.v1.ReadLogEntriesResponse
-	(*clusterpb.ListRemovedStoresResponse)(nil), // 24: bulkmover.cluster.v1.ListRemovedStoresResponse
-	(*clusterpb.ProposeResponse)(nil),           // 25: bulkmover.cluster.v1.ProposeResponse
-	(*messagepb.NodeStatus)(nil),                // 26: bulkmover.v1.NodeStatus
-	(*messagepb.ListPartitionsResponse)(nil),    // 27: bulkmover.v1.ListPartitionsResponse
-	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 28: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*clusterpb.VerifyStoreResponse)(nil),       // 29: bulkmover.cluster.v1.VerifyStoreResponse
-	(*clusterpb.DigestSamples)(nil),             // 30: bulkmover.cluster.v1.DigestSamples
-	(*clusterpb.StoreReport)(nil),               // 31: bulkmover.cluster.v1.StoreReport
-	(*clusterpb.SplitRangeResponse)(nil),        // 32: bulkmover.cluster.v1.SplitRangeResponse
-	(*clusterpb.CallProgress)(nil),              // 33: bulkmover.cluster.v1.CallProgress
-	(*clusterpb.GroupProgress)(nil),             // 34: bulkmover.cluster.v1.GroupProgress
+	(*clusterpb.HoldChangesRequest)(nil),        // 23: bulkmover.cluster.v1.HoldChangesRequest
+	(*clusterpb.ReadFileRequest)(nil),           // 24: bulkmover.cluster.v1.ReadFileRequest
+	(*clusterpb.FileBlock)(nil),                 // 25: bulkmover.cluster.v1.FileBlock
+	(*clusterpb.ReadLogEntriesResponse)(nil),    // 26: bulkmover.cluster.v1.ReadLogEntriesResponse
+	(*clusterpb.ListRemovedStoresResponse)(nil), // 27: bulkmover.cluster.v1.ListRemovedStoresResponse
+	(*clusterpb.ProposeResponse)(nil),           // 28: bulkmover.cluster.v1.ProposeResponse
+	(*messagepb.NodeStatus)(nil),                // 29: bulkmover.v1.NodeStatus
+	(*messagepb.ListPartitionsResponse)(nil),    // 30: bulkmover.v1.ListPartitionsResponse
+	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 31: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*clusterpb.VerifyStoreResponse)(nil),       // 32: bulkmover.cluster.v1.VerifyStoreResponse
+	(*clusterpb.DigestSamples)(nil),             // 33: bulkmover.cluster.v1.DigestSamples
+	(*clusterpb.StoreReport)(nil),               // 34: bulkmover.cluster.v1.StoreReport
+	(*clusterpb.SplitRangeResponse)(nil),        // 35: bulkmover.cluster.v1.SplitRangeResponse
+	(*clusterpb.CallProgress)(nil),              // 36: bulkmover.cluster.v1.CallProgress
+	(*clusterpb.GroupProgress)(nil),             // 37: bulkmover.cluster.v1.GroupProgress
+	(*clusterpb.HoldChangesResponse)(nil),       // 38: bulkmover.cluster.v1.HoldChangesResponse
+	(*clusterpb.Chunk)(nil),                     // 39: bulkmover.cluster.v1.Chunk
 }
 var file_clustergrpc_services_proto_depIdxs = []int32{
 	0,  // 0: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
@@ -121,33 +139,53 @@ var file_clustergrpc_services_proto_depIdxs = []int32{
 	20, // 22: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
 	21, // 23: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
 	22, // 24: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:input_type -> bulkmover.v1.GroupStatus
-	0,  // 25: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
-	1,  // 26: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	10, // 27: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	23, // 28: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
-	24, // 29: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
-	10, // 30: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	10, // 31: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	10, // 32: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
-	10, // 33: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
-	10, // 34: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
-	25, // 35: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	22, // 36: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	26, // 37: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
-	27, // 38: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	28, // 39: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	29, // 40: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	30, // 41: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	31, // 42: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	32, // 43: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	33, // 44: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 45: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	33, // 46: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 47: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	34, // 48: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
-	10, // 49: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:output_type -> bulkmover.v1.Empty
-	25, // [25:50] is the sub-list for method output_type
-	0,  // [0:25] is the sub-list for method input_type
+	23, // 25: bulkmover.cluster.v1.Backup.HoldChanges:input_type -> bulkmover.cluster.v1.HoldChangesRequest
+	24, // 26: bulkmover.cluster.v1.Backup.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	25, // 27: bulkmover.cluster.v1.Backup.UploadChunk:input_type -> bulkmover.cluster.v1.FileBlock
+	8,  // 28: bulkmover.cluster.v1.Backup.Propose:input_type -> bulkmover.cluster.v1.Command
+	15, // 29: bulkmover.cluster.v1.Backup.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	16, // 30: bulkmover.cluster.v1.Backup.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	17, // 31: bulkmover.cluster.v1.Backup.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	18, // 32: bulkmover.cluster.v1.Backup.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	19, // 33: bulkmover.cluster.v1.Backup.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	20, // 34: bulkmover.cluster.v1.Backup.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
+	0,  // 35: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
+	1,  // 36: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	10, // 37: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	26, // 38: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
+	27, // 39: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
+	10, // 40: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	10, // 41: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	10, // 42: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
+	10, // 43: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
+	10, // 44: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
+	28, // 45: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	22, // 46: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	29, // 47: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
+	30, // 48: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	31, // 49: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	32, // 50: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	33, // 51: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	34, // 52: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	35, // 53: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	36, // 54: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 55: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	36, // 56: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 57: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	37, // 58: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
+	10, // 59: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:output_type -> bulkmover.v1.Empty
+	38, // 60: bulkmover.cluster.v1.Backup.HoldChanges:output_type -> bulkmover.cluster.v1.HoldChangesResponse
+	25, // 61: bulkmover.cluster.v1.Backup.ReadFile:output_type -> bulkmover.cluster.v1.FileBlock
+	39, // 62: bulkmover.cluster.v1.Backup.UploadChunk:output_type -> bulkmover.cluster.v1.Chunk
+	28, // 63: bulkmover.cluster.v1.Backup.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	34, // 64: bulkmover.cluster.v1.Backup.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	35, // 65: bulkmover.cluster.v1.Backup.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	36, // 66: bulkmover.cluster.v1.Backup.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 67: bulkmover.cluster.v1.Backup.ReleaseExport:output_type -> bulkmover.v1.Empty
+	36, // 68: bulkmover.cluster.v1.Backup.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 69: bulkmover.cluster.v1.Backup.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	35, // [35:70] is the sub-list for method output_type
+	0,  // [0:35] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -166,7 +204,7 @@ func file_clustergrpc_services_proto_init() {
 			NumEnums:      0,
 			NumMessages:   0,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_clustergrpc_services_proto_goTypes,
 		DependencyIndexes: file_clustergrpc_services_proto_depIdxs,

@@ -1228,3 +1228,466 @@ var ProgressRecorder_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "clustergrpc/services.proto",
 }
+
+const (
+	Backup_HoldChanges_FullMethodName      = "/bulkmover.cluster.v1.Backup/HoldChanges"
+	Backup_ReadFile_FullMethodName         = "/bulkmover.cluster.v1.Backup/ReadFile"
+	Backup_UploadChunk_FullMethodName      = "/bulkmover.cluster.v1.Backup/UploadChunk"
+	Backup_Propose_FullMethodName          = "/bulkmover.cluster.v1.Backup/Propose"
+	Backup_WatchStore_FullMethodName       = "/bulkmover.cluster.v1.Backup/WatchStore"
+	Backup_SplitRange_FullMethodName       = "/bulkmover.cluster.v1.Backup/SplitRange"
+	Backup_Export_FullMethodName           = "/bulkmover.cluster.v1.Backup/Export"
+	Backup_ReleaseExport_FullMethodName    = "/bulkmover.cluster.v1.Backup/ReleaseExport"
+	Backup_StageFile_FullMethodName        = "/bulkmover.cluster.v1.Backup/StageFile"
+	Backup_LimitStagingRate_FullMethodName = "/bulkmover.cluster.v1.Backup/LimitStagingRate"
+)
+
+// BackupClient is the client API for Backup service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Backup is how a command with the admin role takes one end of a transfer: it receives the files of a backup, or
+// supplies those of a restore. The methods without a comment are those of Peer.
+type BackupClient interface {
+	// HoldChanges (leader) keeps the change index of a range for a backup, and tells which store serves the range.
+	HoldChanges(ctx context.Context, in *clusterpb.HoldChangesRequest, opts ...grpc.CallOption) (*clusterpb.HoldChangesResponse, error)
+	// ReadFile sends a file that Export has built.
+	ReadFile(ctx context.Context, in *clusterpb.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.FileBlock], error)
+	// UploadChunk checks a chunk's file, and holds it like one that Export has built. It returns the chunk with the
+	// summary that it has computed from the records.
+	UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk], error)
+	// Propose (leader) takes only an Ingest of chunks into a restore.
+	Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error)
+	WatchStore(ctx context.Context, in *clusterpb.WatchStoreRequest, opts ...grpc.CallOption) (*clusterpb.StoreReport, error)
+	SplitRange(ctx context.Context, in *clusterpb.SplitRangeRequest, opts ...grpc.CallOption) (*clusterpb.SplitRangeResponse, error)
+	Export(ctx context.Context, in *clusterpb.ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error)
+	ReleaseExport(ctx context.Context, in *clusterpb.ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+	StageFile(ctx context.Context, in *clusterpb.StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error)
+	LimitStagingRate(ctx context.Context, in *clusterpb.LimitStagingRateRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
+}
+
+type backupClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewBackupClient(cc grpc.ClientConnInterface) BackupClient {
+	return &backupClient{cc}
+}
+
+func (c *backupClient) HoldChanges(ctx context.Context, in *clusterpb.HoldChangesRequest, opts ...grpc.CallOption) (*clusterpb.HoldChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(clusterpb.HoldChangesResponse)
+	err := c.cc.Invoke(ctx, Backup_HoldChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) ReadFile(ctx context.Context, in *clusterpb.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.FileBlock], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[0], Backup_ReadFile_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[clusterpb.ReadFileRequest, clusterpb.FileBlock]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ReadFileClient = grpc.ServerStreamingClient[clusterpb.FileBlock]
+
+func (c *backupClient) UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[1], Backup_UploadChunk_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[clusterpb.FileBlock, clusterpb.Chunk]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_UploadChunkClient = grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk]
+
+func (c *backupClient) Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(clusterpb.ProposeResponse)
+	err := c.cc.Invoke(ctx, Backup_Propose_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) WatchStore(ctx context.Context, in *clusterpb.WatchStoreRequest, opts ...grpc.CallOption) (*clusterpb.StoreReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(clusterpb.StoreReport)
+	err := c.cc.Invoke(ctx, Backup_WatchStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) SplitRange(ctx context.Context, in *clusterpb.SplitRangeRequest, opts ...grpc.CallOption) (*clusterpb.SplitRangeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(clusterpb.SplitRangeResponse)
+	err := c.cc.Invoke(ctx, Backup_SplitRange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) Export(ctx context.Context, in *clusterpb.ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[2], Backup_Export_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[clusterpb.ExportRequest, clusterpb.CallProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ExportClient = grpc.ServerStreamingClient[clusterpb.CallProgress]
+
+func (c *backupClient) ReleaseExport(ctx context.Context, in *clusterpb.ReleaseExportRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(bulkmoverpb.Empty)
+	err := c.cc.Invoke(ctx, Backup_ReleaseExport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) StageFile(ctx context.Context, in *clusterpb.StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[3], Backup_StageFile_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[clusterpb.StageFileRequest, clusterpb.CallProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_StageFileClient = grpc.ServerStreamingClient[clusterpb.CallProgress]
+
+func (c *backupClient) LimitStagingRate(ctx context.Context, in *clusterpb.LimitStagingRateRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(bulkmoverpb.Empty)
+	err := c.cc.Invoke(ctx, Backup_LimitStagingRate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackupServer is the server API for Backup service.
+// All implementations must embed UnimplementedBackupServer
+// for forward compatibility.
+//
+// Backup is how a command with the admin role takes one end of a transfer: it receives the files of a backup, or
+// supplies those of a restore. The methods without a comment are those of Peer.
+type BackupServer interface {
+	// HoldChanges (leader) keeps the change index of a range for a backup, and tells which store serves the range.
+	HoldChanges(context.Context, *clusterpb.HoldChangesRequest) (*clusterpb.HoldChangesResponse, error)
+	// ReadFile sends a file that Export has built.
+	ReadFile(*clusterpb.ReadFileRequest, grpc.ServerStreamingServer[clusterpb.FileBlock]) error
+	// UploadChunk checks a chunk's file, and holds it like one that Export has built. It returns the chunk with the
+	// summary that it has computed from the records.
+	UploadChunk(grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]) error
+	// Propose (leader) takes only an Ingest of chunks into a restore.
+	Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error)
+	WatchStore(context.Context, *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error)
+	SplitRange(context.Context, *clusterpb.SplitRangeRequest) (*clusterpb.SplitRangeResponse, error)
+	Export(*clusterpb.ExportRequest, grpc.ServerStreamingServer[clusterpb.CallProgress]) error
+	ReleaseExport(context.Context, *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error)
+	StageFile(*clusterpb.StageFileRequest, grpc.ServerStreamingServer[clusterpb.CallProgress]) error
+	LimitStagingRate(context.Context, *clusterpb.LimitStagingRateRequest) (*bulkmoverpb.Empty, error)
+	mustEmbedUnimplementedBackupServer()
+}
+
+// UnimplementedBackupServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedBackupServer struct{}
+
+func (UnimplementedBackupServer) HoldChanges(context.Context, *clusterpb.HoldChangesRequest) (*clusterpb.HoldChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldChanges not implemented")
+}
+func (UnimplementedBackupServer) ReadFile(*clusterpb.ReadFileRequest, grpc.ServerStreamingServer[clusterpb.FileBlock]) error {
+	return status.Error(codes.Unimplemented, "method ReadFile not implemented")
+}
+func (UnimplementedBackupServer) UploadChunk(grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]) error {
+	return status.Error(codes.Unimplemented, "method UploadChunk not implemented")
+}
+func (UnimplementedBackupServer) Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Propose not implemented")
+}
+func (UnimplementedBackupServer) WatchStore(context.Context, *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method WatchStore not implemented")
+}
+func (UnimplementedBackupServer) SplitRange(context.Context, *clusterpb.SplitRangeRequest) (*clusterpb.SplitRangeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SplitRange not implemented")
+}
+func (UnimplementedBackupServer) Export(*clusterpb.ExportRequest, grpc.ServerStreamingServer[clusterpb.CallProgress]) error {
+	return status.Error(codes.Unimplemented, "method Export not implemented")
+}
+func (UnimplementedBackupServer) ReleaseExport(context.Context, *clusterpb.ReleaseExportRequest) (*bulkmoverpb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseExport not implemented")
+}
+func (UnimplementedBackupServer) StageFile(*clusterpb.StageFileRequest, grpc.ServerStreamingServer[clusterpb.CallProgress]) error {
+	return status.Error(codes.Unimplemented, "method StageFile not implemented")
+}
+func (UnimplementedBackupServer) LimitStagingRate(context.Context, *clusterpb.LimitStagingRateRequest) (*bulkmoverpb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method LimitStagingRate not implemented")
+}
+func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
+func (UnimplementedBackupServer) testEmbeddedByValue()                {}
+
+// UnsafeBackupServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to BackupServer will
+// result in compilation errors.
+type UnsafeBackupServer interface {
+	mustEmbedUnimplementedBackupServer()
+}
+
+func RegisterBackupServer(s grpc.ServiceRegistrar, srv BackupServer) {
+	// If the following call panics, it indicates UnimplementedBackupServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Backup_ServiceDesc, srv)
+}
+
+func _Backup_HoldChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.HoldChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).HoldChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_HoldChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).HoldChanges(ctx, req.(*clusterpb.HoldChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_ReadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(clusterpb.ReadFileRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).ReadFile(m, &grpc.GenericServerStream[clusterpb.ReadFileRequest, clusterpb.FileBlock]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ReadFileServer = grpc.ServerStreamingServer[clusterpb.FileBlock]
+
+func _Backup_UploadChunk_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BackupServer).UploadChunk(&grpc.GenericServerStream[clusterpb.FileBlock, clusterpb.Chunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_UploadChunkServer = grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]
+
+func _Backup_Propose_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.Command)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).Propose(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_Propose_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).Propose(ctx, req.(*clusterpb.Command))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_WatchStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.WatchStoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).WatchStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_WatchStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).WatchStore(ctx, req.(*clusterpb.WatchStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_SplitRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.SplitRangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).SplitRange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_SplitRange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).SplitRange(ctx, req.(*clusterpb.SplitRangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(clusterpb.ExportRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).Export(m, &grpc.GenericServerStream[clusterpb.ExportRequest, clusterpb.CallProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ExportServer = grpc.ServerStreamingServer[clusterpb.CallProgress]
+
+func _Backup_ReleaseExport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.ReleaseExportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ReleaseExport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ReleaseExport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ReleaseExport(ctx, req.(*clusterpb.ReleaseExportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_StageFile_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(clusterpb.StageFileRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).StageFile(m, &grpc.GenericServerStream[clusterpb.StageFileRequest, clusterpb.CallProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_StageFileServer = grpc.ServerStreamingServer[clusterpb.CallProgress]
+
+func _Backup_LimitStagingRate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.LimitStagingRateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).LimitStagingRate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_LimitStagingRate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).LimitStagingRate(ctx, req.(*clusterpb.LimitStagingRateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Backup_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "bulkmover.cluster.v1.Backup",
+	HandlerType: (*BackupServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "HoldChanges",
+			Handler:    _Backup_HoldChanges_Handler,
+		},
+		{
+			MethodName: "Propose",
+			Handler:    _Backup_Propose_Handler,
+		},
+		{
+			MethodName: "WatchStore",
+			Handler:    _Backup_WatchStore_Handler,
+		},
+		{
+			MethodName: "SplitRange",
+			Handler:    _Backup_SplitRange_Handler,
+		},
+		{
+			MethodName: "ReleaseExport",
+			Handler:    _Backup_ReleaseExport_Handler,
+		},
+		{
+			MethodName: "LimitStagingRate",
+			Handler:    _Backup_LimitStagingRate_Handler,
+		},
+	},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadFile",
+			Handler:       _Backup_ReadFile_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "UploadChunk",
+			Handler:       _Backup_UploadChunk_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Export",
+			Handler:       _Backup_Export_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "StageFile",
+			Handler:       _Backup_StageFile_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "clustergrpc/services.proto",
+}

@@ -178,7 +178,7 @@ func (x ChangeMember_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMember_Action.Descriptor instead.
 func (ChangeMember_Action) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{27, 0}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Catalog is the replicated state that every replica of a group holds in full. It is the whole
@@ -503,8 +503,10 @@ type PartitionRecord struct {
 	FenceIndex uint64 `protobuf:"varint,20,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	// The latest move for which the group has applied a RevokeIncoming with prevents_activation; 0 if none.
 	RevokedMoveId uint64 `protobuf:"varint,21,opt,name=revoked_move_id,json=revokedMoveId,proto3" json:"revoked_move_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest until_unix_ms of a HoldChanges since this group became the owner.
+	HoldChangesUntilUnixMs int64 `protobuf:"varint,370,opt,name=hold_changes_until_unix_ms,json=holdChangesUntilUnixMs,proto3" json:"hold_changes_until_unix_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -596,6 +598,13 @@ func (x *PartitionRecord) GetFenceIndex() uint64 {
 func (x *PartitionRecord) GetRevokedMoveId() uint64 {
 	if x != nil {
 		return x.RevokedMoveId
+	}
+	return 0
+}
+
+func (x *PartitionRecord) GetHoldChangesUntilUnixMs() int64 {
+	if x != nil {
+		return x.HoldChangesUntilUnixMs
 	}
 	return 0
 }
@@ -1139,6 +1148,7 @@ type Command struct {
 	//	*Command_DiscardQuarantined
 	//	*Command_UpdateRegistry
 	//	*Command_SetClusterVersion
+	//	*Command_HoldChanges
 	//	*Command_SplitPartition
 	//	*Command_SetAtomicPrefix
 	//	*Command_AdjustDigest
@@ -1421,6 +1431,15 @@ func (x *Command) GetSetClusterVersion() *SetClusterVersion {
 	return nil
 }
 
+func (x *Command) GetHoldChanges() *HoldChanges {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_HoldChanges); ok {
+			return x.HoldChanges
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSplitPartition() *SplitPartition {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SplitPartition); ok {
@@ -1576,6 +1595,10 @@ type Command_SetClusterVersion struct {
 	SetClusterVersion *SetClusterVersion `protobuf:"bytes,60,opt,name=set_cluster_version,json=setClusterVersion,proto3,oneof"`
 }
 
+type Command_HoldChanges struct {
+	HoldChanges *HoldChanges `protobuf:"bytes,370,opt,name=hold_changes,json=holdChanges,proto3,oneof"`
+}
+
 type Command_SplitPartition struct {
 	SplitPartition *SplitPartition `protobuf:"bytes,310,opt,name=split_partition,json=splitPartition,proto3,oneof"`
 }
@@ -1643,6 +1666,8 @@ func (*Command_DiscardQuarantined) isCommand_Kind() {}
 func (*Command_UpdateRegistry) isCommand_Kind() {}
 
 func (*Command_SetClusterVersion) isCommand_Kind() {}
+
+func (*Command_HoldChanges) isCommand_Kind() {}
 
 func (*Command_SplitPartition) isCommand_Kind() {}
 
@@ -1948,6 +1973,59 @@ func (x *AdvanceFence) GetPartition() string {
 	return ""
 }
 
+// HoldChanges gives the change index of an owned partition its larger limit until a time, for the next backup.
+type HoldChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	UntilUnixMs   int64                  `protobuf:"varint,2,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldChanges) Reset() {
+	*x = HoldChanges{}
+	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldChanges) ProtoMessage() {}
+
+func (x *HoldChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldChanges.ProtoReflect.Descriptor instead.
+func (*HoldChanges) Descriptor() ([]byte, []int) {
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HoldChanges) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *HoldChanges) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 // SampleDigests makes each replica record the digest that every owned store has at this entry's index. The
 // replicas then compare those samples.
 type SampleDigests struct {
@@ -1958,7 +2036,7 @@ type SampleDigests struct {
 
 func (x *SampleDigests) Reset() {
 	*x = SampleDigests{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	mi := &file_clusterpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2048,7 @@ func (x *SampleDigests) String() string {
 func (*SampleDigests) ProtoMessage() {}
 
 func (x *SampleDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[14]
+	mi := &file_clusterpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2061,7 @@ func (x *SampleDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleDigests.ProtoReflect.Descriptor instead.
 func (*SampleDigests) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 type Freeze struct {
@@ -1996,7 +2074,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[15]
+	mi := &file_clusterpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2086,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[15]
+	mi := &file_clusterpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2099,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Freeze) GetMoveId() uint64 {
@@ -2048,7 +2126,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[16]
+	mi := &file_clusterpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2138,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[16]
+	mi := &file_clusterpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2151,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Unfreeze) GetMoveId() uint64 {
@@ -2109,7 +2187,7 @@ type CommitMove struct {
 
 func (x *CommitMove) Reset() {
 	*x = CommitMove{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[17]
+	mi := &file_clusterpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2199,7 @@ func (x *CommitMove) String() string {
 func (*CommitMove) ProtoMessage() {}
 
 func (x *CommitMove) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[17]
+	mi := &file_clusterpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2212,7 @@ func (x *CommitMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMove.ProtoReflect.Descriptor instead.
 func (*CommitMove) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitMove) GetMoveId() uint64 {
@@ -2202,7 +2280,7 @@ type AbortMove struct {
 
 func (x *AbortMove) Reset() {
 	*x = AbortMove{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[18]
+	mi := &file_clusterpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2292,7 @@ func (x *AbortMove) String() string {
 func (*AbortMove) ProtoMessage() {}
 
 func (x *AbortMove) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[18]
+	mi := &file_clusterpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2305,7 @@ func (x *AbortMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMove.ProtoReflect.Descriptor instead.
 func (*AbortMove) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbortMove) GetSpec() *MoveSpec {
@@ -2272,7 +2350,7 @@ type MarkDelivered struct {
 
 func (x *MarkDelivered) Reset() {
 	*x = MarkDelivered{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[19]
+	mi := &file_clusterpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2362,7 @@ func (x *MarkDelivered) String() string {
 func (*MarkDelivered) ProtoMessage() {}
 
 func (x *MarkDelivered) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[19]
+	mi := &file_clusterpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2375,7 @@ func (x *MarkDelivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDelivered.ProtoReflect.Descriptor instead.
 func (*MarkDelivered) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MarkDelivered) GetMoveId() uint64 {
@@ -2339,7 +2417,7 @@ type ReleaseSource struct {
 
 func (x *ReleaseSource) Reset() {
 	*x = ReleaseSource{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[20]
+	mi := &file_clusterpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2429,7 @@ func (x *ReleaseSource) String() string {
 func (*ReleaseSource) ProtoMessage() {}
 
 func (x *ReleaseSource) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[20]
+	mi := &file_clusterpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2442,7 @@ func (x *ReleaseSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSource.ProtoReflect.Descriptor instead.
 func (*ReleaseSource) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseSource) GetMoveId() uint64 {
@@ -2414,7 +2492,7 @@ type BeginIncoming struct {
 
 func (x *BeginIncoming) Reset() {
 	*x = BeginIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[21]
+	mi := &file_clusterpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2504,7 @@ func (x *BeginIncoming) String() string {
 func (*BeginIncoming) ProtoMessage() {}
 
 func (x *BeginIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[21]
+	mi := &file_clusterpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2517,7 @@ func (x *BeginIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginIncoming.ProtoReflect.Descriptor instead.
 func (*BeginIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BeginIncoming) GetMoveId() uint64 {
@@ -2557,7 +2635,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[22]
+	mi := &file_clusterpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2647,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[22]
+	mi := &file_clusterpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2660,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ingest) GetMoveId() uint64 {
@@ -2646,7 +2724,7 @@ type Activate struct {
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[23]
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2736,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[23]
+	mi := &file_clusterpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2749,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Activate) GetMoveId() uint64 {
@@ -2730,7 +2808,7 @@ type DiscardIncoming struct {
 
 func (x *DiscardIncoming) Reset() {
 	*x = DiscardIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	mi := &file_clusterpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2820,7 @@ func (x *DiscardIncoming) String() string {
 func (*DiscardIncoming) ProtoMessage() {}
 
 func (x *DiscardIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[24]
+	mi := &file_clusterpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2833,7 @@ func (x *DiscardIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardIncoming.ProtoReflect.Descriptor instead.
 func (*DiscardIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DiscardIncoming) GetMoveId() uint64 {
@@ -2793,7 +2871,7 @@ type RevokeIncoming struct {
 
 func (x *RevokeIncoming) Reset() {
 	*x = RevokeIncoming{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[25]
+	mi := &file_clusterpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2883,7 @@ func (x *RevokeIncoming) String() string {
 func (*RevokeIncoming) ProtoMessage() {}
 
 func (x *RevokeIncoming) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[25]
+	mi := &file_clusterpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2896,7 @@ func (x *RevokeIncoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeIncoming.ProtoReflect.Descriptor instead.
 func (*RevokeIncoming) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeIncoming) GetMoveId() uint64 {
@@ -2855,7 +2933,7 @@ type ExpectMember struct {
 
 func (x *ExpectMember) Reset() {
 	*x = ExpectMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[26]
+	mi := &file_clusterpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2945,7 @@ func (x *ExpectMember) String() string {
 func (*ExpectMember) ProtoMessage() {}
 
 func (x *ExpectMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[26]
+	mi := &file_clusterpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2958,7 @@ func (x *ExpectMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectMember.ProtoReflect.Descriptor instead.
 func (*ExpectMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExpectMember) GetNode() *messagepb.NodeAddress {
@@ -2917,7 +2995,7 @@ type ChangeMember struct {
 
 func (x *ChangeMember) Reset() {
 	*x = ChangeMember{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[27]
+	mi := &file_clusterpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3007,7 @@ func (x *ChangeMember) String() string {
 func (*ChangeMember) ProtoMessage() {}
 
 func (x *ChangeMember) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[27]
+	mi := &file_clusterpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3020,7 @@ func (x *ChangeMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMember.ProtoReflect.Descriptor instead.
 func (*ChangeMember) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeMember) GetAction() ChangeMember_Action {
@@ -3009,7 +3087,7 @@ type ApplyDirectoryOwnership struct {
 
 func (x *ApplyDirectoryOwnership) Reset() {
 	*x = ApplyDirectoryOwnership{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	mi := &file_clusterpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3099,7 @@ func (x *ApplyDirectoryOwnership) String() string {
 func (*ApplyDirectoryOwnership) ProtoMessage() {}
 
 func (x *ApplyDirectoryOwnership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[28]
+	mi := &file_clusterpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3112,7 @@ func (x *ApplyDirectoryOwnership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyDirectoryOwnership.ProtoReflect.Descriptor instead.
 func (*ApplyDirectoryOwnership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ApplyDirectoryOwnership) GetRestoreCount() uint64 {
@@ -3138,7 +3216,7 @@ type QuarantinePartition struct {
 
 func (x *QuarantinePartition) Reset() {
 	*x = QuarantinePartition{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[29]
+	mi := &file_clusterpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3228,7 @@ func (x *QuarantinePartition) String() string {
 func (*QuarantinePartition) ProtoMessage() {}
 
 func (x *QuarantinePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[29]
+	mi := &file_clusterpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3241,7 @@ func (x *QuarantinePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinePartition.ProtoReflect.Descriptor instead.
 func (*QuarantinePartition) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *QuarantinePartition) GetPartition() string {
@@ -3212,7 +3290,7 @@ type DiscardQuarantined struct {
 
 func (x *DiscardQuarantined) Reset() {
 	*x = DiscardQuarantined{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[30]
+	mi := &file_clusterpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3302,7 @@ func (x *DiscardQuarantined) String() string {
 func (*DiscardQuarantined) ProtoMessage() {}
 
 func (x *DiscardQuarantined) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[30]
+	mi := &file_clusterpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3315,7 @@ func (x *DiscardQuarantined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardQuarantined.ProtoReflect.Descriptor instead.
 func (*DiscardQuarantined) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DiscardQuarantined) GetPartition() string {
@@ -3268,7 +3346,7 @@ type ForgetNames struct {
 
 func (x *ForgetNames) Reset() {
 	*x = ForgetNames{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[31]
+	mi := &file_clusterpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3358,7 @@ func (x *ForgetNames) String() string {
 func (*ForgetNames) ProtoMessage() {}
 
 func (x *ForgetNames) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[31]
+	mi := &file_clusterpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3371,7 @@ func (x *ForgetNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetNames.ProtoReflect.Descriptor instead.
 func (*ForgetNames) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ForgetNames) GetEndedThroughId() uint64 {
@@ -3329,7 +3407,7 @@ type AdoptControlStart struct {
 
 func (x *AdoptControlStart) Reset() {
 	*x = AdoptControlStart{}
-	mi := &file_clusterpb_catalog_proto_msgTypes[32]
+	mi := &file_clusterpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3419,7 @@ func (x *AdoptControlStart) String() string {
 func (*AdoptControlStart) ProtoMessage() {}
 
 func (x *AdoptControlStart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_catalog_proto_msgTypes[32]
+	mi := &file_clusterpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3432,7 @@ func (x *AdoptControlStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptControlStart.ProtoReflect.Descriptor instead.
 func (*AdoptControlStart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AdoptControlStart) GetStartId() uint64 {
@@ -3415,7 +3493,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x17initial_cluster_version\x18< \x01(\rR\x15initialClusterVersion\"O\n" +
 	"\fGroupAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xeb\x03\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xa8\x04\n" +
 	"\x0fPartitionRecord\x12A\n" +
 	"\x05state\x18\x01 \x01(\x0e2+.bulkmover.cluster.v1.PartitionRecord.StateR\x05state\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -3427,7 +3505,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x10outgoing_move_id\x18\a \x01(\x04R\x0eoutgoingMoveId\x12\x1f\n" +
 	"\vfence_index\x18\x14 \x01(\x04R\n" +
 	"fenceIndex\x12&\n" +
-	"\x0frevoked_move_id\x18\x15 \x01(\x04R\rrevokedMoveId\"R\n" +
+	"\x0frevoked_move_id\x18\x15 \x01(\x04R\rrevokedMoveId\x12;\n" +
+	"\x1ahold_changes_until_unix_ms\x18\xf2\x02 \x01(\x03R\x16holdChangesUntilUnixMs\"R\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eSTATE_INCOMING\x10\x01\x12\x11\n" +
@@ -3488,7 +3567,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\xba\x12\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\x83\x13\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3518,7 +3597,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x14quarantine_partition\x18* \x01(\v2).bulkmover.cluster.v1.QuarantinePartitionH\x00R\x13quarantinePartition\x12[\n" +
 	"\x13discard_quarantined\x18Z \x01(\v2(.bulkmover.cluster.v1.DiscardQuarantinedH\x00R\x12discardQuarantined\x12F\n" +
 	"\x0fupdate_registry\x18+ \x01(\v2\x1b.bulkmover.v1.GroupRegistryH\x00R\x0eupdateRegistry\x12Y\n" +
-	"\x13set_cluster_version\x18< \x01(\v2'.bulkmover.cluster.v1.SetClusterVersionH\x00R\x11setClusterVersion\x12P\n" +
+	"\x13set_cluster_version\x18< \x01(\v2'.bulkmover.cluster.v1.SetClusterVersionH\x00R\x11setClusterVersion\x12G\n" +
+	"\fhold_changes\x18\xf2\x02 \x01(\v2!.bulkmover.cluster.v1.HoldChangesH\x00R\vholdChanges\x12P\n" +
 	"\x0fsplit_partition\x18\xb6\x02 \x01(\v2$.bulkmover.cluster.v1.SplitPartitionH\x00R\x0esplitPartition\x12T\n" +
 	"\x11set_atomic_prefix\x18\xb7\x02 \x01(\v2%.bulkmover.cluster.v1.SetAtomicPrefixH\x00R\x0fsetAtomicPrefix\x12J\n" +
 	"\radjust_digest\x18\xb8\x02 \x01(\v2\".bulkmover.cluster.v1.AdjustDigestH\x00R\fadjustDigest\x12Z\n" +
@@ -3542,7 +3622,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12%\n" +
 	"\x0eevicts_results\x18\x02 \x01(\bR\revictsResults\",\n" +
 	"\fAdvanceFence\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\"\x0f\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"O\n" +
+	"\vHoldChanges\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\"\n" +
+	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\"\x0f\n" +
 	"\rSampleDigests\":\n" +
 	"\x06Freeze\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x17\n" +
@@ -3686,7 +3769,7 @@ func file_clusterpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_clusterpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_clusterpb_catalog_proto_goTypes = []any{
 	(PartitionRecord_State)(0),        // 0: bulkmover.cluster.v1.PartitionRecord.State
 	(OutgoingMove_Decision)(0),        // 1: bulkmover.cluster.v1.OutgoingMove.Decision
@@ -3705,121 +3788,123 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*DropPartition)(nil),             // 14: bulkmover.cluster.v1.DropPartition
 	(*VerifyPartition)(nil),           // 15: bulkmover.cluster.v1.VerifyPartition
 	(*AdvanceFence)(nil),              // 16: bulkmover.cluster.v1.AdvanceFence
-	(*SampleDigests)(nil),             // 17: bulkmover.cluster.v1.SampleDigests
-	(*Freeze)(nil),                    // 18: bulkmover.cluster.v1.Freeze
-	(*Unfreeze)(nil),                  // 19: bulkmover.cluster.v1.Unfreeze
-	(*CommitMove)(nil),                // 20: bulkmover.cluster.v1.CommitMove
-	(*AbortMove)(nil),                 // 21: bulkmover.cluster.v1.AbortMove
-	(*MarkDelivered)(nil),             // 22: bulkmover.cluster.v1.MarkDelivered
-	(*ReleaseSource)(nil),             // 23: bulkmover.cluster.v1.ReleaseSource
-	(*BeginIncoming)(nil),             // 24: bulkmover.cluster.v1.BeginIncoming
-	(*Ingest)(nil),                    // 25: bulkmover.cluster.v1.Ingest
-	(*Activate)(nil),                  // 26: bulkmover.cluster.v1.Activate
-	(*DiscardIncoming)(nil),           // 27: bulkmover.cluster.v1.DiscardIncoming
-	(*RevokeIncoming)(nil),            // 28: bulkmover.cluster.v1.RevokeIncoming
-	(*ExpectMember)(nil),              // 29: bulkmover.cluster.v1.ExpectMember
-	(*ChangeMember)(nil),              // 30: bulkmover.cluster.v1.ChangeMember
-	(*ApplyDirectoryOwnership)(nil),   // 31: bulkmover.cluster.v1.ApplyDirectoryOwnership
-	(*QuarantinePartition)(nil),       // 32: bulkmover.cluster.v1.QuarantinePartition
-	(*DiscardQuarantined)(nil),        // 33: bulkmover.cluster.v1.DiscardQuarantined
-	(*ForgetNames)(nil),               // 34: bulkmover.cluster.v1.ForgetNames
-	(*AdoptControlStart)(nil),         // 35: bulkmover.cluster.v1.AdoptControlStart
-	nil,                               // 36: bulkmover.cluster.v1.Catalog.PartitionsEntry
-	nil,                               // 37: bulkmover.cluster.v1.Catalog.StoresEntry
-	nil,                               // 38: bulkmover.cluster.v1.Catalog.MovesEntry
-	nil,                               // 39: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	nil,                               // 40: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	nil,                               // 41: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
-	(*LogPosition)(nil),               // 42: bulkmover.cluster.v1.LogPosition
-	(*messagepb.GroupRegistry)(nil),   // 43: bulkmover.v1.GroupRegistry
-	(*messagepb.OperationOrigin)(nil), // 44: bulkmover.v1.OperationOrigin
-	(*messagepb.NodeAddress)(nil),     // 45: bulkmover.v1.NodeAddress
-	(*RangeDescriptor)(nil),           // 46: bulkmover.cluster.v1.RangeDescriptor
-	(*SplitHistory)(nil),              // 47: bulkmover.cluster.v1.SplitHistory
-	(*Summary)(nil),                   // 48: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil),     // 49: bulkmover.v1.MoveOptions
-	(*Write)(nil),                     // 50: bulkmover.cluster.v1.Write
-	(*SplitPartition)(nil),            // 51: bulkmover.cluster.v1.SplitPartition
-	(*SetAtomicPrefix)(nil),           // 52: bulkmover.cluster.v1.SetAtomicPrefix
-	(*AdjustDigest)(nil),              // 53: bulkmover.cluster.v1.AdjustDigest
-	(*Transfer)(nil),                  // 54: bulkmover.cluster.v1.Transfer
-	(*messagepb.RangeBounds)(nil),     // 55: bulkmover.v1.RangeBounds
+	(*HoldChanges)(nil),               // 17: bulkmover.cluster.v1.HoldChanges
+	(*SampleDigests)(nil),             // 18: bulkmover.cluster.v1.SampleDigests
+	(*Freeze)(nil),                    // 19: bulkmover.cluster.v1.Freeze
+	(*Unfreeze)(nil),                  // 20: bulkmover.cluster.v1.Unfreeze
+	(*CommitMove)(nil),                // 21: bulkmover.cluster.v1.CommitMove
+	(*AbortMove)(nil),                 // 22: bulkmover.cluster.v1.AbortMove
+	(*MarkDelivered)(nil),             // 23: bulkmover.cluster.v1.MarkDelivered
+	(*ReleaseSource)(nil),             // 24: bulkmover.cluster.v1.ReleaseSource
+	(*BeginIncoming)(nil),             // 25: bulkmover.cluster.v1.BeginIncoming
+	(*Ingest)(nil),                    // 26: bulkmover.cluster.v1.Ingest
+	(*Activate)(nil),                  // 27: bulkmover.cluster.v1.Activate
+	(*DiscardIncoming)(nil),           // 28: bulkmover.cluster.v1.DiscardIncoming
+	(*RevokeIncoming)(nil),            // 29: bulkmover.cluster.v1.RevokeIncoming
+	(*ExpectMember)(nil),              // 30: bulkmover.cluster.v1.ExpectMember
+	(*ChangeMember)(nil),              // 31: bulkmover.cluster.v1.ChangeMember
+	(*ApplyDirectoryOwnership)(nil),   // 32: bulkmover.cluster.v1.ApplyDirectoryOwnership
+	(*QuarantinePartition)(nil),       // 33: bulkmover.cluster.v1.QuarantinePartition
+	(*DiscardQuarantined)(nil),        // 34: bulkmover.cluster.v1.DiscardQuarantined
+	(*ForgetNames)(nil),               // 35: bulkmover.cluster.v1.ForgetNames
+	(*AdoptControlStart)(nil),         // 36: bulkmover.cluster.v1.AdoptControlStart
+	nil,                               // 37: bulkmover.cluster.v1.Catalog.PartitionsEntry
+	nil,                               // 38: bulkmover.cluster.v1.Catalog.StoresEntry
+	nil,                               // 39: bulkmover.cluster.v1.Catalog.MovesEntry
+	nil,                               // 40: bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	nil,                               // 41: bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	nil,                               // 42: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
+	(*LogPosition)(nil),               // 43: bulkmover.cluster.v1.LogPosition
+	(*messagepb.GroupRegistry)(nil),   // 44: bulkmover.v1.GroupRegistry
+	(*messagepb.OperationOrigin)(nil), // 45: bulkmover.v1.OperationOrigin
+	(*messagepb.NodeAddress)(nil),     // 46: bulkmover.v1.NodeAddress
+	(*RangeDescriptor)(nil),           // 47: bulkmover.cluster.v1.RangeDescriptor
+	(*SplitHistory)(nil),              // 48: bulkmover.cluster.v1.SplitHistory
+	(*Summary)(nil),                   // 49: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil),     // 50: bulkmover.v1.MoveOptions
+	(*Write)(nil),                     // 51: bulkmover.cluster.v1.Write
+	(*SplitPartition)(nil),            // 52: bulkmover.cluster.v1.SplitPartition
+	(*SetAtomicPrefix)(nil),           // 53: bulkmover.cluster.v1.SetAtomicPrefix
+	(*AdjustDigest)(nil),              // 54: bulkmover.cluster.v1.AdjustDigest
+	(*Transfer)(nil),                  // 55: bulkmover.cluster.v1.Transfer
+	(*messagepb.RangeBounds)(nil),     // 56: bulkmover.v1.RangeBounds
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
-	36, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
-	37, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
-	38, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
-	42, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
-	43, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
-	44, // 6: bulkmover.cluster.v1.Catalog.latest_origin:type_name -> bulkmover.v1.OperationOrigin
-	45, // 7: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
+	37, // 1: bulkmover.cluster.v1.Catalog.partitions:type_name -> bulkmover.cluster.v1.Catalog.PartitionsEntry
+	38, // 2: bulkmover.cluster.v1.Catalog.stores:type_name -> bulkmover.cluster.v1.Catalog.StoresEntry
+	39, // 3: bulkmover.cluster.v1.Catalog.moves:type_name -> bulkmover.cluster.v1.Catalog.MovesEntry
+	43, // 4: bulkmover.cluster.v1.Catalog.term_starts:type_name -> bulkmover.cluster.v1.LogPosition
+	44, // 5: bulkmover.cluster.v1.Catalog.registry:type_name -> bulkmover.v1.GroupRegistry
+	45, // 6: bulkmover.cluster.v1.Catalog.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	46, // 7: bulkmover.cluster.v1.GroupAddress.nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 8: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 9: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 10: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
-	46, // 11: bulkmover.cluster.v1.StoreRecord.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	47, // 12: bulkmover.cluster.v1.StoreRecord.splits:type_name -> bulkmover.cluster.v1.SplitHistory
+	47, // 11: bulkmover.cluster.v1.StoreRecord.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	48, // 12: bulkmover.cluster.v1.StoreRecord.splits:type_name -> bulkmover.cluster.v1.SplitHistory
 	5,  // 13: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	48, // 14: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	49, // 14: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
 	5,  // 15: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	49, // 16: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	50, // 16: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
 	9,  // 17: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
 	1,  // 18: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	48, // 19: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	48, // 20: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	46, // 21: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	50, // 22: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	49, // 19: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	49, // 20: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	47, // 21: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	51, // 22: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
 	13, // 23: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
 	14, // 24: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
 	15, // 25: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	17, // 26: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	18, // 26: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
 	16, // 27: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
 	9,  // 28: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	18, // 29: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	19, // 30: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	20, // 31: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	21, // 32: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	22, // 33: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	23, // 34: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	24, // 35: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	25, // 36: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	26, // 37: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	27, // 38: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	28, // 39: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	29, // 40: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	30, // 41: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	31, // 42: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
-	34, // 43: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	32, // 44: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	33, // 45: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
-	43, // 46: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	19, // 29: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	20, // 30: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	21, // 31: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	22, // 32: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	23, // 33: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	24, // 34: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	25, // 35: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	26, // 36: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	27, // 37: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	28, // 38: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	29, // 39: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	30, // 40: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	31, // 41: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	32, // 42: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
+	35, // 43: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	33, // 44: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	34, // 45: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
+	44, // 46: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
 	12, // 47: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
-	51, // 48: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
-	52, // 49: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
-	53, // 50: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
-	35, // 51: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
-	48, // 52: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	48, // 53: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 54: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 55: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	46, // 56: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	54, // 57: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	48, // 58: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	45, // 59: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 60: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	39, // 61: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	40, // 62: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	41, // 63: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
-	5,  // 64: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 65: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 66: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 67: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	55, // 68: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	17, // 48: bulkmover.cluster.v1.Command.hold_changes:type_name -> bulkmover.cluster.v1.HoldChanges
+	52, // 49: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
+	53, // 50: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
+	54, // 51: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
+	36, // 52: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
+	49, // 53: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	49, // 54: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 55: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 56: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	47, // 57: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	55, // 58: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	49, // 59: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	46, // 60: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 61: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	40, // 62: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	41, // 63: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	42, // 64: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
+	5,  // 65: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 66: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 67: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 68: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	56, // 69: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3856,6 +3941,7 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_DiscardQuarantined)(nil),
 		(*Command_UpdateRegistry)(nil),
 		(*Command_SetClusterVersion)(nil),
+		(*Command_HoldChanges)(nil),
 		(*Command_SplitPartition)(nil),
 		(*Command_SetAtomicPrefix)(nil),
 		(*Command_AdjustDigest)(nil),
@@ -3867,7 +3953,7 @@ func file_clusterpb_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_catalog_proto_rawDesc), len(file_clusterpb_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

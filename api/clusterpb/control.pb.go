@@ -592,8 +592,14 @@ type DirectoryEntry struct {
 	DroppedCreationId uint64 `protobuf:"varint,7,opt,name=dropped_creation_id,json=droppedCreationId,proto3" json:"dropped_creation_id,omitempty"`
 	// The ID of the creation or move of the served store, if an earlier release left that below operation_id; otherwise 0.
 	ServedOperationId uint64 `protobuf:"varint,8,opt,name=served_operation_id,json=servedOperationId,proto3" json:"served_operation_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In STATE_CREATING: what a client copies into the new partition; absent for an empty one.
+	RestoreContent *messagepb.RestoreContent `protobuf:"bytes,370,opt,name=restore_content,json=restoreContent,proto3" json:"restore_content,omitempty"`
+	// With restore_content: a majority of the group has all of it. The creation then needs no client, and cannot be aborted.
+	IsRestoreCommitted bool `protobuf:"varint,371,opt,name=is_restore_committed,json=isRestoreCommitted,proto3" json:"is_restore_committed,omitempty"`
+	// The start of the partition's latest backup; 0 if there was none. Only the first range's entry has it.
+	LastBackupUnixMs int64 `protobuf:"varint,372,opt,name=last_backup_unix_ms,json=lastBackupUnixMs,proto3" json:"last_backup_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DirectoryEntry) Reset() {
@@ -678,6 +684,27 @@ func (x *DirectoryEntry) GetDroppedCreationId() uint64 {
 func (x *DirectoryEntry) GetServedOperationId() uint64 {
 	if x != nil {
 		return x.ServedOperationId
+	}
+	return 0
+}
+
+func (x *DirectoryEntry) GetRestoreContent() *messagepb.RestoreContent {
+	if x != nil {
+		return x.RestoreContent
+	}
+	return nil
+}
+
+func (x *DirectoryEntry) GetIsRestoreCommitted() bool {
+	if x != nil {
+		return x.IsRestoreCommitted
+	}
+	return false
+}
+
+func (x *DirectoryEntry) GetLastBackupUnixMs() int64 {
+	if x != nil {
+		return x.LastBackupUnixMs
 	}
 	return 0
 }
@@ -903,7 +930,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x0ereserved_names\x18\v \x03(\tR\rreservedNames\x12.\n" +
 	"\x13has_checked_entries\x18\f \x01(\bR\x11hasCheckedEntriesB\n" +
 	"\n" +
-	"\b_last_id\"\x84\x03\n" +
+	"\b_last_id\"\xaf\x04\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -912,7 +939,10 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\foperation_id\x18\x05 \x01(\x04R\voperationId\x12*\n" +
 	"\x11completed_move_id\x18\x06 \x01(\x04R\x0fcompletedMoveId\x12.\n" +
 	"\x13dropped_creation_id\x18\a \x01(\x04R\x11droppedCreationId\x12.\n" +
-	"\x13served_operation_id\x18\b \x01(\x04R\x11servedOperationId\"A\n" +
+	"\x13served_operation_id\x18\b \x01(\x04R\x11servedOperationId\x12F\n" +
+	"\x0frestore_content\x18\xf2\x02 \x01(\v2\x1c.bulkmover.v1.RestoreContentR\x0erestoreContent\x121\n" +
+	"\x14is_restore_committed\x18\xf3\x02 \x01(\bR\x12isRestoreCommitted\x12.\n" +
+	"\x13last_backup_unix_ms\x18\xf4\x02 \x01(\x03R\x10lastBackupUnixMs\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +
@@ -963,7 +993,8 @@ var file_clusterpb_control_proto_goTypes = []any{
 	(*GroupProgress)(nil),             // 9: bulkmover.cluster.v1.GroupProgress
 	(*messagepb.OperationOrigin)(nil), // 10: bulkmover.v1.OperationOrigin
 	(*messagepb.NodeAddress)(nil),     // 11: bulkmover.v1.NodeAddress
-	(*messagepb.Move)(nil),            // 12: bulkmover.v1.Move
+	(*messagepb.RestoreContent)(nil),  // 12: bulkmover.v1.RestoreContent
+	(*messagepb.Move)(nil),            // 13: bulkmover.v1.Move
 }
 var file_clusterpb_control_proto_depIdxs = []int32{
 	5,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
@@ -977,14 +1008,15 @@ var file_clusterpb_control_proto_depIdxs = []int32{
 	11, // 8: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
 	11, // 9: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 10: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
-	12, // 11: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
-	8,  // 12: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
-	8,  // 13: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 11: bulkmover.cluster.v1.DirectoryEntry.restore_content:type_name -> bulkmover.v1.RestoreContent
+	13, // 12: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
+	8,  // 13: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
+	8,  // 14: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_control_proto_init() }

@@ -88,6 +88,58 @@ func (MoveState) EnumDescriptor() ([]byte, []int) {
 	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{0}
 }
 
+type UpdateRestoreRequest_Action int32
+
+const (
+	// Keeps the restore from expiring.
+	UpdateRestoreRequest_ACTION_RENEW UpdateRestoreRequest_Action = 0
+	// Returns once the group serves the partition. It is refused unless the group has exactly the restore's content.
+	UpdateRestoreRequest_ACTION_COMMIT UpdateRestoreRequest_Action = 1
+	// Returns once the name is free.
+	UpdateRestoreRequest_ACTION_ABORT UpdateRestoreRequest_Action = 2
+)
+
+// Enum value maps for UpdateRestoreRequest_Action.
+var (
+	UpdateRestoreRequest_Action_name = map[int32]string{
+		0: "ACTION_RENEW",
+		1: "ACTION_COMMIT",
+		2: "ACTION_ABORT",
+	}
+	UpdateRestoreRequest_Action_value = map[string]int32{
+		"ACTION_RENEW":  0,
+		"ACTION_COMMIT": 1,
+		"ACTION_ABORT":  2,
+	}
+)
+
+func (x UpdateRestoreRequest_Action) Enum() *UpdateRestoreRequest_Action {
+	p := new(UpdateRestoreRequest_Action)
+	*p = x
+	return p
+}
+
+func (x UpdateRestoreRequest_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UpdateRestoreRequest_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_bulkmoverpb_admin_proto_enumTypes[1].Descriptor()
+}
+
+func (UpdateRestoreRequest_Action) Type() protoreflect.EnumType {
+	return &file_bulkmoverpb_admin_proto_enumTypes[1]
+}
+
+func (x UpdateRestoreRequest_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UpdateRestoreRequest_Action.Descriptor instead.
+func (UpdateRestoreRequest_Action) EnumDescriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{43, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1593,9 +1645,11 @@ type Partition struct {
 	AtomicPrefix *AtomicPrefix `protobuf:"bytes,341,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
 	// In key order. A list omits them if there is only one. The partition's figures are their sums, and its group and
 	// epoch are those of the first.
-	Ranges        []*Partition `protobuf:"bytes,342,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ranges []*Partition `protobuf:"bytes,342,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The start of the latest backup; 0 if there was none.
+	LastBackupUnixMs int64 `protobuf:"varint,370,opt,name=last_backup_unix_ms,json=lastBackupUnixMs,proto3" json:"last_backup_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
@@ -1724,6 +1778,13 @@ func (x *Partition) GetRanges() []*Partition {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *Partition) GetLastBackupUnixMs() int64 {
+	if x != nil {
+		return x.LastBackupUnixMs
+	}
+	return 0
 }
 
 type CreatePartitionRequest struct {
@@ -3542,6 +3603,353 @@ func (x *OperationOrigin) GetStartId() uint64 {
 	return 0
 }
 
+// RestoreContent describes the partition that a restore creates.
+type RestoreContent struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Version      uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	KeyCount     uint64                 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	LogicalBytes uint64                 `protobuf:"varint,3,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// 32 hexadecimal digits.
+	Digest string `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The size of the files.
+	StoredBytes   uint64        `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	AtomicPrefix  *AtomicPrefix `protobuf:"bytes,6,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreContent) Reset() {
+	*x = RestoreContent{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreContent) ProtoMessage() {}
+
+func (x *RestoreContent) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreContent.ProtoReflect.Descriptor instead.
+func (*RestoreContent) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *RestoreContent) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RestoreContent) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *RestoreContent) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
+func (x *RestoreContent) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *RestoreContent) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *RestoreContent) GetAtomicPrefix() *AtomicPrefix {
+	if x != nil {
+		return x.AtomicPrefix
+	}
+	return nil
+}
+
+type BeginRestoreRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Group          uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Content        *RestoreContent        `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	SequenceNumber uint64                 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BeginRestoreRequest) Reset() {
+	*x = BeginRestoreRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRestoreRequest) ProtoMessage() {}
+
+func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
+func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *BeginRestoreRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BeginRestoreRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *BeginRestoreRequest) GetContent() *RestoreContent {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *BeginRestoreRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
+type UpdateRestoreRequest struct {
+	state  protoimpl.MessageState      `protogen:"open.v1"`
+	Name   string                      `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id     uint64                      `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Action UpdateRestoreRequest_Action `protobuf:"varint,3,opt,name=action,proto3,enum=bulkmover.v1.UpdateRestoreRequest_Action" json:"action,omitempty"`
+	// With ACTION_RENEW: the restore is aborted after this long without another request. 0 selects 10 minutes.
+	TimeoutMs     uint64 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRestoreRequest) Reset() {
+	*x = UpdateRestoreRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRestoreRequest) ProtoMessage() {}
+
+func (x *UpdateRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRestoreRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *UpdateRestoreRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateRestoreRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UpdateRestoreRequest) GetAction() UpdateRestoreRequest_Action {
+	if x != nil {
+		return x.Action
+	}
+	return UpdateRestoreRequest_ACTION_RENEW
+}
+
+func (x *UpdateRestoreRequest) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition's creation_id.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The group's members.
+	Nodes         []*NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	ClusterId     string         `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Restore) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Restore) GetNodes() []*NodeAddress {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Restore) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+type RecordBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The request has no effect on another partition of that name.
+	CreationId    uint64 `protobuf:"varint,2,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	StartedUnixMs int64  `protobuf:"varint,3,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackupRequest) Reset() {
+	*x = RecordBackupRequest{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackupRequest) ProtoMessage() {}
+
+func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
+func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *RecordBackupRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecordBackupRequest) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
+}
+
+func (x *RecordBackupRequest) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
 type GroupInventory_OwnedPartition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the creation or the move that made the group the owner.
@@ -3555,7 +3963,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3975,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +4021,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +4033,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +4070,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +4082,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +4140,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[47]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +4152,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[47]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4350,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x06 \x01(\x01R\n" +
 	"writeP99Ms\x12\x1d\n" +
 	"\n" +
-	"used_cores\x18\a \x01(\x01R\tusedCores\"\x82\x04\n" +
+	"used_cores\x18\a \x01(\x01R\tusedCores\"\xb2\x04\n" +
 	"\tPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -3959,7 +4367,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12unavailable_reason\x18\x0f \x01(\tR\x11unavailableReason\x122\n" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
 	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x120\n" +
-	"\x06ranges\x18\xd6\x02 \x03(\v2\x17.bulkmover.v1.PartitionR\x06ranges\"k\n" +
+	"\x06ranges\x18\xd6\x02 \x03(\v2\x17.bulkmover.v1.PartitionR\x06ranges\x12.\n" +
+	"\x13last_backup_unix_ms\x18\xf2\x02 \x01(\x03R\x10lastBackupUnixMs\"k\n" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12'\n" +
@@ -4125,7 +4534,39 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"O\n" +
 	"\x0fOperationOrigin\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x04R\voperationId\x12\x19\n" +
-	"\bstart_id\x18\x02 \x01(\x06R\astartId*\xe9\x01\n" +
+	"\bstart_id\x18\x02 \x01(\x06R\astartId\"\xe8\x01\n" +
+	"\x0eRestoreContent\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12#\n" +
+	"\rlogical_bytes\x18\x03 \x01(\x04R\flogicalBytes\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\tR\x06digest\x12!\n" +
+	"\fstored_bytes\x18\x05 \x01(\x04R\vstoredBytes\x12?\n" +
+	"\ratomic_prefix\x18\x06 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\"\xa0\x01\n" +
+	"\x13BeginRestoreRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x126\n" +
+	"\acontent\x18\x03 \x01(\v2\x1c.bulkmover.v1.RestoreContentR\acontent\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\xdd\x01\n" +
+	"\x14UpdateRestoreRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12A\n" +
+	"\x06action\x18\x03 \x01(\x0e2).bulkmover.v1.UpdateRestoreRequest.ActionR\x06action\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"?\n" +
+	"\x06Action\x12\x10\n" +
+	"\fACTION_RENEW\x10\x00\x12\x11\n" +
+	"\rACTION_COMMIT\x10\x01\x12\x10\n" +
+	"\fACTION_ABORT\x10\x02\"i\n" +
+	"\aRestore\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"r\n" +
+	"\x13RecordBackupRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vcreation_id\x18\x02 \x01(\x04R\n" +
+	"creationId\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x03 \x01(\x03R\rstartedUnixMs*\xe9\x01\n" +
 	"\tMoveState\x12\x1a\n" +
 	"\x16MOVE_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MOVE_STATE_QUEUED\x10\x01\x12\x16\n" +
@@ -4138,7 +4579,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12MOVE_STATE_ABORTED\x10\b2\x84\x01\n" +
 	"\tDirectory\x12:\n" +
 	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12;\n" +
-	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\x88\r\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xe6\x0e\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12Q\n" +
 	"\x11GetSequenceNumber\x12\x13.bulkmover.v1.Empty\x1a'.bulkmover.v1.GetSequenceNumberResponse\x12^\n" +
@@ -4148,7 +4589,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0eListPartitions\x12#.bulkmover.v1.ListPartitionsRequest\x1a$.bulkmover.v1.ListPartitionsResponse\x12D\n" +
 	"\rDropPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
 	"\vDiscardCopy\x12 .bulkmover.v1.DiscardCopyRequest\x1a\x13.bulkmover.v1.Empty\x12M\n" +
-	"\x0fVerifyPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x1a.bulkmover.v1.Verification\x12?\n" +
+	"\x0fVerifyPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x1a.bulkmover.v1.Verification\x12H\n" +
+	"\fBeginRestore\x12!.bulkmover.v1.BeginRestoreRequest\x1a\x15.bulkmover.v1.Restore\x12J\n" +
+	"\rUpdateRestore\x12\".bulkmover.v1.UpdateRestoreRequest\x1a\x15.bulkmover.v1.Restore\x12F\n" +
+	"\fRecordBackup\x12!.bulkmover.v1.RecordBackupRequest\x1a\x13.bulkmover.v1.Empty\x12?\n" +
 	"\tStartMove\x12\x1e.bulkmover.v1.StartMoveRequest\x1a\x12.bulkmover.v1.Move\x128\n" +
 	"\aGetMove\x12\x19.bulkmover.v1.MoveRequest\x1a\x12.bulkmover.v1.Move\x12L\n" +
 	"\tListMoves\x12\x1e.bulkmover.v1.ListMovesRequest\x1a\x1f.bulkmover.v1.ListMovesResponse\x12A\n" +
@@ -4178,151 +4622,167 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 	return file_bulkmoverpb_admin_proto_rawDescData
 }
 
-var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
-	(*Empty)(nil),                         // 1: bulkmover.v1.Empty
-	(*GetSequenceNumberResponse)(nil),     // 2: bulkmover.v1.GetSequenceNumberResponse
-	(*LookupRequest)(nil),                 // 3: bulkmover.v1.LookupRequest
-	(*GetStatusRequest)(nil),              // 4: bulkmover.v1.GetStatusRequest
-	(*ClusterStatus)(nil),                 // 5: bulkmover.v1.ClusterStatus
-	(*UpgradeBlocker)(nil),                // 6: bulkmover.v1.UpgradeBlocker
-	(*FinalizeUpgradeRequest)(nil),        // 7: bulkmover.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),       // 8: bulkmover.v1.FinalizeUpgradeResponse
-	(*LoadSample)(nil),                    // 9: bulkmover.v1.LoadSample
-	(*GroupStatus)(nil),                   // 10: bulkmover.v1.GroupStatus
-	(*GroupInventory)(nil),                // 11: bulkmover.v1.GroupInventory
-	(*GroupRegistry)(nil),                 // 12: bulkmover.v1.GroupRegistry
-	(*NodeStatus)(nil),                    // 13: bulkmover.v1.NodeStatus
-	(*ProcessUsage)(nil),                  // 14: bulkmover.v1.ProcessUsage
-	(*ScrubStatus)(nil),                   // 15: bulkmover.v1.ScrubStatus
-	(*Load)(nil),                          // 16: bulkmover.v1.Load
-	(*Partition)(nil),                     // 17: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil),        // 18: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),              // 19: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),         // 20: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),        // 21: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),                  // 22: bulkmover.v1.Verification
-	(*MoveOptions)(nil),                   // 23: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),                  // 24: bulkmover.v1.MoveProgress
-	(*Move)(nil),                          // 25: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),              // 26: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),                   // 27: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),              // 28: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),             // 29: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),             // 30: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),                   // 31: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),               // 32: bulkmover.v1.AddGroupRequest
-	(*DiscardCopyRequest)(nil),            // 33: bulkmover.v1.DiscardCopyRequest
-	(*SetGroupDrainingRequest)(nil),       // 34: bulkmover.v1.SetGroupDrainingRequest
-	(*AcceptRestoreRequest)(nil),          // 35: bulkmover.v1.AcceptRestoreRequest
-	(*RebuildGroupRequest)(nil),           // 36: bulkmover.v1.RebuildGroupRequest
-	(*RemoveGroupRequest)(nil),            // 37: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),            // 38: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),             // 39: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),         // 40: bulkmover.v1.TransferLeaderRequest
-	(*OperationOrigin)(nil),               // 41: bulkmover.v1.OperationOrigin
-	nil,                                   // 42: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	nil,                                   // 43: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 44: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 45: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 46: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 47: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 48: bulkmover.v1.MoveProgress.Replica
-	(*RangeBounds)(nil),                   // 49: bulkmover.v1.RangeBounds
-	(*AtomicPrefix)(nil),                  // 50: bulkmover.v1.AtomicPrefix
-	(*Route)(nil),                         // 51: bulkmover.v1.Route
+	(UpdateRestoreRequest_Action)(0),      // 1: bulkmover.v1.UpdateRestoreRequest.Action
+	(*Empty)(nil),                         // 2: bulkmover.v1.Empty
+	(*GetSequenceNumberResponse)(nil),     // 3: bulkmover.v1.GetSequenceNumberResponse
+	(*LookupRequest)(nil),                 // 4: bulkmover.v1.LookupRequest
+	(*GetStatusRequest)(nil),              // 5: bulkmover.v1.GetStatusRequest
+	(*ClusterStatus)(nil),                 // 6: bulkmover.v1.ClusterStatus
+	(*UpgradeBlocker)(nil),                // 7: bulkmover.v1.UpgradeBlocker
+	(*FinalizeUpgradeRequest)(nil),        // 8: bulkmover.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),       // 9: bulkmover.v1.FinalizeUpgradeResponse
+	(*LoadSample)(nil),                    // 10: bulkmover.v1.LoadSample
+	(*GroupStatus)(nil),                   // 11: bulkmover.v1.GroupStatus
+	(*GroupInventory)(nil),                // 12: bulkmover.v1.GroupInventory
+	(*GroupRegistry)(nil),                 // 13: bulkmover.v1.GroupRegistry
+	(*NodeStatus)(nil),                    // 14: bulkmover.v1.NodeStatus
+	(*ProcessUsage)(nil),                  // 15: bulkmover.v1.ProcessUsage
+	(*ScrubStatus)(nil),                   // 16: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                          // 17: bulkmover.v1.Load
+	(*Partition)(nil),                     // 18: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil),        // 19: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),              // 20: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),         // 21: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),        // 22: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),                  // 23: bulkmover.v1.Verification
+	(*MoveOptions)(nil),                   // 24: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),                  // 25: bulkmover.v1.MoveProgress
+	(*Move)(nil),                          // 26: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),              // 27: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),                   // 28: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),              // 29: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),             // 30: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),             // 31: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),                   // 32: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),               // 33: bulkmover.v1.AddGroupRequest
+	(*DiscardCopyRequest)(nil),            // 34: bulkmover.v1.DiscardCopyRequest
+	(*SetGroupDrainingRequest)(nil),       // 35: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),          // 36: bulkmover.v1.AcceptRestoreRequest
+	(*RebuildGroupRequest)(nil),           // 37: bulkmover.v1.RebuildGroupRequest
+	(*RemoveGroupRequest)(nil),            // 38: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),            // 39: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),             // 40: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),         // 41: bulkmover.v1.TransferLeaderRequest
+	(*OperationOrigin)(nil),               // 42: bulkmover.v1.OperationOrigin
+	(*RestoreContent)(nil),                // 43: bulkmover.v1.RestoreContent
+	(*BeginRestoreRequest)(nil),           // 44: bulkmover.v1.BeginRestoreRequest
+	(*UpdateRestoreRequest)(nil),          // 45: bulkmover.v1.UpdateRestoreRequest
+	(*Restore)(nil),                       // 46: bulkmover.v1.Restore
+	(*RecordBackupRequest)(nil),           // 47: bulkmover.v1.RecordBackupRequest
+	nil,                                   // 48: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 49: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 50: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 51: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 52: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 53: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 54: bulkmover.v1.MoveProgress.Replica
+	(*RangeBounds)(nil),                   // 55: bulkmover.v1.RangeBounds
+	(*AtomicPrefix)(nil),                  // 56: bulkmover.v1.AtomicPrefix
+	(*Route)(nil),                         // 57: bulkmover.v1.Route
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
-	10, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
-	25, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
-	9,  // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
-	6,  // 3: bulkmover.v1.ClusterStatus.upgrade_blockers:type_name -> bulkmover.v1.UpgradeBlocker
-	13, // 4: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
-	16, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
-	17, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
-	11, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
-	42, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	43, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	12, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
-	41, // 11: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
-	31, // 12: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	45, // 13: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
-	15, // 14: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	14, // 15: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
-	16, // 16: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	49, // 17: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
-	50, // 18: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	17, // 19: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
-	17, // 20: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	47, // 21: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	11, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
+	26, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
+	10, // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
+	7,  // 3: bulkmover.v1.ClusterStatus.upgrade_blockers:type_name -> bulkmover.v1.UpgradeBlocker
+	14, // 4: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
+	17, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
+	18, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
+	12, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
+	48, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	49, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	13, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
+	42, // 11: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	32, // 12: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
+	51, // 13: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	16, // 14: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	15, // 15: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
+	17, // 16: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	55, // 17: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
+	56, // 18: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	18, // 19: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
+	18, // 20: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	53, // 21: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
 	0,  // 22: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	48, // 23: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	23, // 24: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	24, // 25: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	49, // 26: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
-	23, // 27: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	25, // 28: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	31, // 29: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	31, // 30: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	44, // 31: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	49, // 32: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
-	46, // 33: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	31, // 34: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	3,  // 35: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	1,  // 36: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	4,  // 37: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	1,  // 38: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	7,  // 39: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	18, // 40: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	19, // 41: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	20, // 42: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	19, // 43: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	33, // 44: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	19, // 45: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	26, // 46: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	27, // 47: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	28, // 48: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	30, // 49: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	27, // 50: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	32, // 51: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	34, // 52: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	37, // 53: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	35, // 54: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	36, // 55: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	38, // 56: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	39, // 57: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	40, // 58: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	51, // 59: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	51, // 60: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	5,  // 61: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	2,  // 62: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	8,  // 63: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	17, // 64: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	17, // 65: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	21, // 66: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	1,  // 67: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	1,  // 68: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	22, // 69: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	25, // 70: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	25, // 71: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	29, // 72: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	25, // 73: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	25, // 74: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	10, // 75: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 76: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	1,  // 77: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	10, // 78: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	10, // 79: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	10, // 80: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 81: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	10, // 82: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	59, // [59:83] is the sub-list for method output_type
-	35, // [35:59] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	54, // 23: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	24, // 24: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	25, // 25: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	55, // 26: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
+	24, // 27: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	26, // 28: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	32, // 29: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	32, // 30: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	56, // 31: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	43, // 32: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
+	1,  // 33: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
+	32, // 34: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
+	50, // 35: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	55, // 36: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
+	52, // 37: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	32, // 38: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	4,  // 39: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	2,  // 40: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	5,  // 41: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	2,  // 42: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	8,  // 43: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	19, // 44: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	20, // 45: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	21, // 46: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	20, // 47: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	34, // 48: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	20, // 49: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	44, // 50: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
+	45, // 51: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
+	47, // 52: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
+	27, // 53: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	28, // 54: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	29, // 55: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	31, // 56: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	28, // 57: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	33, // 58: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	35, // 59: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	38, // 60: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	36, // 61: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	37, // 62: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	39, // 63: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	40, // 64: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	41, // 65: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	57, // 66: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	57, // 67: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	6,  // 68: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	3,  // 69: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	9,  // 70: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	18, // 71: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	18, // 72: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	22, // 73: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	2,  // 74: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	2,  // 75: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	23, // 76: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	46, // 77: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
+	46, // 78: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
+	2,  // 79: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
+	26, // 80: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	26, // 81: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	30, // 82: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	26, // 83: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	26, // 84: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	11, // 85: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	11, // 86: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	2,  // 87: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	11, // 88: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	11, // 89: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	11, // 90: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	11, // 91: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	11, // 92: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	66, // [66:93] is the sub-list for method output_type
+	39, // [39:66] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -4338,8 +4798,8 @@ func file_bulkmoverpb_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   48,
+			NumEnums:      2,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
