@@ -195,8 +195,10 @@ type SplitPartition struct {
 	MaxStoreCount uint64 `protobuf:"varint,8,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
 	// The estimated share of the records from key on, in millionths. The leader sets it.
 	UpperMillionths uint32 `protobuf:"varint,9,opt,name=upper_millionths,json=upperMillionths,proto3" json:"upper_millionths,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in CreatePartition.
+	OriginStartId uint64 `protobuf:"varint,10,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SplitPartition) Reset() {
@@ -288,6 +290,13 @@ func (x *SplitPartition) GetMaxStoreCount() uint64 {
 func (x *SplitPartition) GetUpperMillionths() uint32 {
 	if x != nil {
 		return x.UpperMillionths
+	}
+	return 0
+}
+
+func (x *SplitPartition) GetOriginStartId() uint64 {
+	if x != nil {
+		return x.OriginStartId
 	}
 	return 0
 }
@@ -551,7 +560,7 @@ const file_clusterpb_split_proto_rawDesc = "" +
 	"\bAncestor\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1f\n" +
 	"\vsplit_index\x18\x02 \x01(\x04R\n" +
-	"splitIndex\"\xc3\x02\n" +
+	"splitIndex\"\xeb\x02\n" +
 	"\x0eSplitPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x10\n" +
@@ -561,7 +570,9 @@ const file_clusterpb_split_proto_rawDesc = "" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tis_replay\x18\a \x01(\bR\bisReplay\x12&\n" +
 	"\x0fmax_store_count\x18\b \x01(\x04R\rmaxStoreCount\x12)\n" +
-	"\x10upper_millionths\x18\t \x01(\rR\x0fupperMillionths\"\x80\x01\n" +
+	"\x10upper_millionths\x18\t \x01(\rR\x0fupperMillionths\x12&\n" +
+	"\x0forigin_start_id\x18\n" +
+	" \x01(\x04R\roriginStartId\"\x80\x01\n" +
 	"\x0fSetAtomicPrefix\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12?\n" +

@@ -35,6 +35,9 @@ type Effect struct {
 	// IsStoreCommand is true if that store must apply the command. Its last index is then the
 	// command's index.
 	IsStoreCommand bool
+	// SecondStoreID is another store that must apply the command; 0 if none. If the command is a split, it is the new
+	// store, which begins as a clone of StoreID at the applied index SecondStoreBaseIndex.
+	SecondStoreID, SecondStoreBaseIndex uint64
 	// RetainChangesUntilUnixMs is the time until which the store's change index has its larger
 	// limit, because a move or the reversal of one needs it.
 	RetainChangesUntilUnixMs int64
@@ -100,16 +103,24 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 	}
 	c.recordOrigin(command)
 	if effect.IsStoreCommand {
-		store := c.state.Stores[effect.StoreID]
-		store.LastIndex = index
-		record := c.state.Partitions[store.Partition]
-		effect.RetainChangesUntilUnixMs = record.Incoming.GetRetainChangesUntilUnixMs()
-		if record.State == Incoming || record.OutgoingMoveId != 0 {
-			effect.RetainChangesUntilUnixMs = math.MaxInt64
-		}
+		effect.RetainChangesUntilUnixMs = c.recordStoreCommand(effect.StoreID, index)
 	}
-	delete(c.state.Stores, effect.RemovedStoreID)
+	if effect.SecondStoreID != 0 {
+		effect.RetainChangesUntilUnixMs = max(effect.RetainChangesUntilUnixMs, c.recordStoreCommand(effect.SecondStoreID, index))
+	}
+	c.removeStoreRecord(effect.RemovedStoreID)
 	return effect, nil
+}
+
+// recordStoreCommand makes index the last one of store id, and returns that store's Effect.RetainChangesUntilUnixMs.
+func (c *Catalog) recordStoreCommand(id, index uint64) int64 {
+	store := c.state.Stores[id]
+	store.LastIndex = index
+	record := c.state.Partitions[store.Partition]
+	if record.State == Incoming || record.OutgoingMoveId != 0 {
+		return math.MaxInt64
+	}
+	return record.Incoming.GetRetainChangesUntilUnixMs()
 }
 
 func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Effect, error) {
@@ -131,6 +142,12 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 		return c.createPartition(kind.CreatePartition)
 	case *clusterpb.Command_DropPartition:
 		return c.dropPartition(kind.DropPartition)
+	case *clusterpb.Command_SplitPartition:
+		return c.splitPartition(index, kind.SplitPartition)
+	case *clusterpb.Command_SetAtomicPrefix:
+		return Effect{}, c.setAtomicPrefix(kind.SetAtomicPrefix)
+	case *clusterpb.Command_AdjustDigest:
+		return c.adjustDigest(index, kind.AdjustDigest)
 	case *clusterpb.Command_PutMove:
 		return c.putMove(kind.PutMove)
 	case *clusterpb.Command_Freeze:

@@ -5,7 +5,7 @@ import "github.com/porchester-graph/bulkmover/api/clusterpb"
 // GetIntroducingVersion returns the lowest cluster version whose binaries know the kind of command and every field
 // that it sets. A kind that is not listed here is new. A new field of a listed kind needs a case of its own.
 func GetIntroducingVersion(command *clusterpb.Command) uint32 {
-	if namesControlStart(command) {
+	if namesControlStart(command) || namesRange(command) {
 		return clusterpb.ClusterVersion5
 	}
 	switch command.GetKind().(type) {

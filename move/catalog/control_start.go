@@ -47,6 +47,8 @@ func getOrigin(command *clusterpb.Command) (operationID, startID uint64) {
 		return kind.CreatePartition.GetId(), kind.CreatePartition.GetOriginStartId()
 	case *clusterpb.Command_DropPartition:
 		return kind.DropPartition.GetId(), kind.DropPartition.GetOriginStartId()
+	case *clusterpb.Command_SplitPartition:
+		return kind.SplitPartition.GetId(), kind.SplitPartition.GetOriginStartId()
 	case *clusterpb.Command_PutMove:
 		return kind.PutMove.GetId(), kind.PutMove.GetOriginStartId()
 	case *clusterpb.Command_AbortMove:

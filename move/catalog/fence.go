@@ -35,10 +35,13 @@ func (c *Catalog) advanceFence(index uint64, command *clusterpb.AdvanceFence) er
 	return nil
 }
 
-// admitWrite passes write to its store if the group serves the partition, and write carries its fence or none.
+// admitWrite passes write to its store if the group serves its keys, and write carries its fence or none.
 func (c *Catalog) admitWrite(write *clusterpb.Write) (Effect, error) {
 	owned, err := c.ResolveWrite(write.GetPartition())
 	if err != nil {
+		return Effect{}, err
+	}
+	if err := owned.CheckWrite(write); err != nil {
 		return Effect{}, err
 	}
 	if len(write.GetFence()) > 0 {

@@ -33,6 +33,9 @@ func (c *Catalog) applyDirectoryOwnership(command *clusterpb.ApplyDirectoryOwner
 	if command.GetRestoreCount() < c.state.RestoreCount {
 		return Effect{}, nil
 	}
+	if err := c.checkSplitsReplayed(command); err != nil {
+		return Effect{}, err
+	}
 	for _, name := range c.ListPartitions(Incoming, Serving, Frozen) {
 		record := c.state.Partitions[name]
 		operationID := getOwningOperationID(record)
@@ -44,6 +47,8 @@ func (c *Catalog) applyDirectoryOwnership(command *clusterpb.ApplyDirectoryOwner
 			continue
 		}
 		epoch, isAssigned := getAssignedEpoch(command, name, operationID)
+		// Only an incoming copy can still be wider, and its activation would serve another range's keys.
+		isAssigned = isAssigned && !c.isWiderThanAssigned(command, name, record)
 		if !isAssigned && c.GetClusterVersion() >= clusterpb.ClusterVersion5 && canBeComplete(record) {
 			c.quarantineStore(&clusterpb.QuarantinePartition{Partition: name, OperationId: operationID, ProtectedThroughId: operationID})
 			continue

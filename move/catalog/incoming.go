@@ -74,7 +74,9 @@ func (c *Catalog) installIncomingStore(storeID uint64, command *clusterpb.BeginI
 			record.Redirect = proto.CloneOf(command.Source)
 		}
 	}
-	return c.installStore(command.Partition, record)
+	effect := c.installStore(command.Partition, record)
+	c.state.Stores[storeID].Range = proto.CloneOf(command.Range)
+	return effect
 }
 
 func (c *Catalog) ingest(command *clusterpb.Ingest) (Effect, error) {

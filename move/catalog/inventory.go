@@ -56,7 +56,9 @@ func (c *Catalog) GetOwnedPartitions() map[string]*messagepb.GroupInventory_Owne
 	owned := map[string]*messagepb.GroupInventory_OwnedPartition{}
 	for _, name := range c.ListPartitions(Serving, Frozen) {
 		record := c.state.Partitions[name]
-		owned[name] = &messagepb.GroupInventory_OwnedPartition{OperationId: getOwningOperationID(record), Epoch: record.Epoch}
+		owned[name] = &messagepb.GroupInventory_OwnedPartition{
+			OperationId: getOwningOperationID(record), Epoch: record.Epoch, Bounds: c.state.Stores[record.StoreId].Range.GetBounds(),
+		}
 	}
 	return owned
 }

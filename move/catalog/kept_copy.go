@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
@@ -45,6 +47,9 @@ func (c *Catalog) beginReverseMove(command *clusterpb.BeginIncoming) (Effect, er
 	reversed := c.state.Moves[command.ReversesMoveId]
 	if !isRetainingSource(reversed) || reversed.Spec.Partition != command.Partition {
 		return Effect{}, messagepb.NewInvalid("the source of move %d no longer holds its copy", command.ReversesMoveId)
+	}
+	if !proto.Equal(c.state.Stores[reversed.StoreId].Range.GetBounds(), command.Range.GetBounds()) {
+		return Effect{}, messagepb.NewInvalid("partition %q has been split since move %d", command.Partition, command.ReversesMoveId)
 	}
 	effect := c.installIncomingStore(reversed.StoreId, command)
 	if !command.PreservesPreviousMove {

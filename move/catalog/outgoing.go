@@ -39,14 +39,17 @@ func (c *Catalog) putMove(spec *clusterpb.MoveSpec) (Effect, error) {
 	case spec.ReversesMoveId != 0 && spec.ReversesMoveId != record.Incoming.GetId():
 		return Effect{}, messagepb.NewInvalid("move %d is not the latest move of partition %q", spec.ReversesMoveId, spec.Partition)
 	}
+	store := c.state.Stores[record.StoreId]
 	move := &clusterpb.OutgoingMove{
 		Spec:       proto.CloneOf(spec),
 		StoreId:    record.StoreId,
 		Epoch:      record.Epoch + 1,
-		StartIndex: c.state.Stores[record.StoreId].LastIndex,
+		StartIndex: store.LastIndex,
+		Range:      proto.CloneOf(store.Range),
 	}
 	if spec.ReversesMoveId != 0 {
-		move.StartIndex = record.Incoming.ActivatedIndex
+		// After a split, the destination refuses to use its kept copy, and the full copy must not start before that split.
+		move.StartIndex = max(record.Incoming.ActivatedIndex, store.Splits.GetLastIndex())
 	}
 	record.OutgoingMoveId = spec.Id
 	c.addMove(move)
@@ -85,6 +88,9 @@ func (c *Catalog) freeze(index uint64, command *clusterpb.Freeze) (Effect, error
 	}
 	if options := move.Spec.Options; options.GetPaused() || options.GetHoldCutover() {
 		return Effect{}, messagepb.NewInvalid("move %d is paused or holds its cutover", command.MoveId)
+	}
+	if c.state.Stores[move.StoreId].Splits.GetProvisionalIndex() != 0 {
+		return Effect{}, messagepb.NewInvalid("the digest of move %d is provisional after a split", command.MoveId)
 	}
 	move.Attempt, move.FrozenUnixMs = index, command.UnixMs
 	record.State = Frozen

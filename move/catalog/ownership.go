@@ -21,6 +21,9 @@ type Ownership struct {
 	Epoch   uint64
 	// LastIndex is the applied index that a copy of the store needs to be current.
 	LastIndex uint64
+	// Bounds is nil for all keys, and AtomicPrefix until it is declared. Nobody may modify them.
+	Bounds       *messagepb.RangeBounds
+	AtomicPrefix *messagepb.AtomicPrefix
 }
 
 // ResolveRead returns the ownership of partition name, or the refusal for a read of it.
@@ -28,8 +31,10 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 	record := c.state.Partitions[name]
 	switch state := record.GetState(); {
 	case state == Serving || state == Frozen:
+		store := c.state.Stores[record.StoreId]
 		return Ownership{
-			StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: c.state.Stores[record.StoreId].LastIndex,
+			StoreID: record.StoreId, Epoch: record.Epoch, LastIndex: store.LastIndex,
+			Bounds: store.Range.GetBounds(), AtomicPrefix: store.Range.GetAtomicPrefix(),
 		}, nil
 	case IsAwaitingActivation(record):
 		// The attempt may have failed, and the source then serves until the next one.
@@ -59,7 +64,7 @@ func IsAwaitingActivation(record *clusterpb.PartitionRecord) bool {
 func (c *Catalog) ConfirmRead(name string, owned Ownership) error {
 	current, err := c.ResolveRead(name)
 	if err == nil && (current.StoreID != owned.StoreID || current.Epoch != owned.Epoch) {
-		return messagepb.NewUnavailable("partition %q moved during the read", name)
+		return messagepb.NewUnavailable("partition %q moved or was split during the read", name)
 	}
 	return cmp.Or(c.checkNotSuspended(name), err)
 }
