@@ -71,12 +71,10 @@ Each has a test in `ownership/known_issue_test.go`. The release of version 4 has
 | Fault | A fix would be |
 | --- | --- |
 | A command of the control group arrives after that group's restore | Each data group logs the control group's start ID before its report counts, and refuses the commands of another start. That is a new command and a stored field. |
-| An `Activate` arrives after its source's restore, under old records | The recovery first revokes every incoming move of a name that it keeps, as current records do. |
-| The same under current records, if the destination is restored too and has prepared a later attempt | `Activate` names the source's history, and the destination compares it with that of the prepared attempt. Exact attempts alone do not suffice, because a restored log repeats indexes. |
 | A control backup from an abandoned history reuses IDs | The same logged start ID: records that do not descend from it count as old. |
-| At version 4 a creation or a move deletes a quarantined copy, and so can a late `ApplyDirectoryOwnership` | The catalog must give the results of that release. The control group could refuse the request, but `partition discard-copy` needs version 5. |
 
-The checks still exempt the common forms of these. Of 300,000 seeds, 2 now fail instead of 6: 101382 and 268858, both by the late `Activate` under current records.
+The checks still exempt the common forms of these. Of 300,000 seeds, 2 now fail instead of 6: 101382 and 268858, both by a late `Activate`, which
+was [closed later](late-activation.md), together with the deletion of quarantined copies at version 4.
 The fixes change the draws of other seeds, so the four that now pass prove nothing by themselves.
 
 ## Not built

@@ -322,3 +322,9 @@ as its cold measurement already did. Its limit is unchanged, and warming still e
 Since [chunks are forwarded](transfer-routing.md), that follower waits 3 s for an unreachable forwarder before it downloads from the exporter. The mover can exclude a straggler after 2 s, and the
 exclusion lasts until the replica has applied what the others had, which an isolated one cannot. This cause was derived from the code: 18 further runs did not reproduce the failure.
 The test now starts its nodes with `--direct-moves`, so every file comes from the source, as it did before. Its damage, assertions and timeouts are unchanged.
+
+## Quarantined copies at cluster version 4
+
+`TestRestoredGroupOfThePreviousReleaseKeepsItsMovedPartition` ended by moving the partition back onto its quarantined copy. That move [now aborts](late-activation.md), so the test
+requires the abort, the copy and the records at the owner. The ownership simulation no longer exempts a late `Activate`, or the deletion of a quarantined copy at version 4. Its exemption for a
+recovery that deletes an owned copy covered every replacement of the disks, and now covers only an undetectable rollback.
