@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
@@ -30,6 +32,9 @@ func TestRestoredGroupOfThePreviousReleaseKeepsItsMovedPartition(t *testing.T) {
 	if inventory := c.getGroupStatus(sourceGroup).Inventory; inventory.GetQuarantinedCount() != 1 || inventory.StoreCount != 2 {
 		t.Errorf("the restored group has the inventory {%v}; expected 2 stores, 1 of them quarantined", inventory)
 	}
-	c.runMove(moved.partition, sourceGroup)
-	moved.checkRecords(sourceGroup)
+	progress := c.waitForState(c.startMove(moved.partition, sourceGroup, nil), bulkmoverpb.MoveState_MOVE_STATE_ABORTED)
+	if count := c.getGroupStatus(sourceGroup).Inventory.GetQuarantinedCount(); count != 1 || !strings.Contains(progress.AbortReason, "superseded copy") {
+		t.Errorf("a move into the group has left %d quarantined copies, and has aborted with %q", count, progress.AbortReason)
+	}
+	moved.checkRecords(destinationGroup)
 }
