@@ -59,9 +59,13 @@ type call struct {
 	client            *Client
 	method            string
 	kind              callKind
-	partition         string // empty for a call to the control group
+	partition         string // the addressed partition or range; empty for a call to the control group
 	request, response any
 	options           []grpc.CallOption
+	// routedPartition is set if the call goes to the range of that partition which holds routingKey. The addressed
+	// range starts at rangeStartKey.
+	routedPartition           string
+	routingKey, rangeStartKey []byte
 	// write is set for kindIdentifiedWrite, once the call runs.
 	write *identifiedWrite
 	// fenced is set for the batch of a FencedWriter.
@@ -87,6 +91,7 @@ type call struct {
 }
 
 func (c *call) run(ctx context.Context) error {
+	c.selectRange()
 	if c.kind == kindIdentifiedWrite {
 		if err := c.attachWriteID(ctx); err != nil {
 			return err
@@ -101,10 +106,13 @@ func (c *call) run(ctx context.Context) error {
 			}
 			return c.buildError(nil)
 		}
-		if err := c.attachFence(ctx); err != nil {
+		if err := c.prepareAttempt(ctx); err != nil {
 			return err
 		}
 		owner := c.resolveGroup(ctx)
+		if c.selectRange() {
+			continue
+		}
 		var target *node
 		if owner != nil {
 			target = c.next
@@ -126,13 +134,14 @@ func (c *call) run(ctx context.Context) error {
 			c.next = nil
 			continue
 		}
+		isRedirected := c.recordBounds(&result)
 		if result.err == nil {
 			c.recordWritePosition()
 			return nil
 		}
 		isCorrected := c.adoptCorrection(&result)
 		c.recordAttempt(ctx, result)
-		if isCorrected && ctx.Err() == nil {
+		if (isCorrected || isRedirected) && ctx.Err() == nil {
 			c.next = target
 			continue
 		}
@@ -152,6 +161,19 @@ func (c *call) run(ctx context.Context) error {
 			return c.buildError(c.newUnreachableError())
 		}
 	}
+}
+
+// prepareAttempt obtains the write position and the fence of the call's range. Its error ends the call.
+func (c *call) prepareAttempt(ctx context.Context) error {
+	c.selectRange()
+	if c.write != nil && c.write.positionRange != c.partition && !c.write.isSupplied && !c.mayHaveApplied {
+		if err := c.refreshWritePosition(ctx); err != nil {
+			return err
+		}
+		c.selectRange()
+		c.write.positionRange = c.partition
+	}
+	return c.attachFence(ctx)
 }
 
 // isWrite reports whether the call is a write that the caller cannot simply repeat.

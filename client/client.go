@@ -3,6 +3,9 @@
 // A Client is safe for concurrent use. It caches the group of each partition and the leader of each
 // group, follows redirects, and needs the control group only for partitions that it has not seen.
 //
+// The client hides that a partition is split into ranges, except that a MultiGet or a
+// Snapshot is then atomic only for each range.
+//
 // Every call is linearizable, and a write that returns nil is durable on a majority of its group.
 // A failed write matches exactly one of [ErrRetryable], [ErrInvalid] and [ErrOutcomeUnknown]. The
 // client retries refusals until the call's context ends, or a write under overload until near its
@@ -43,9 +46,12 @@ type Client struct {
 	// Stalled and redirected calls take no mutex here, since an overload has thousands of them at once.
 	stalls     stallMonitor
 	control    *group
-	partitions sync.Map // partition name -> *partitionEntry
+	partitions sync.Map // partition or range name -> *partitionEntry
 	nodes      sync.Map // address -> *node
 	groups     sync.Map // data group ID -> *group
+
+	rangeTables sync.Map   // name of a split partition -> rangeTable
+	rangeMutex  sync.Mutex // serializes the changes of rangeTables
 
 	isRefreshingControl atomic.Bool
 	// clusterSelections shares a selectCluster between the first calls.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,22 +19,31 @@ const fenceHoldFactor = 2
 // its process ends. It has applied, or never will, once a later call of NewFencedWriter, or of any FencedWriter's Batch,
 // has succeeded for the partition. Writers that are still running continue, one at a time.
 //
+// Each range of a split partition has its own fence, so another writer's Batch shows that only for the range that it wrote.
+//
 // A FencedWriter is safe for concurrent use.
 type FencedWriter struct {
 	client    *Client
 	partition string
 	// isShared is true for a writer from NewSharedFencedWriter.
 	isShared bool
+	ranges   sync.Map // start key -> *rangeFence
+	// suggestedBatchBytes is from the latest response.
+	suggestedBatchBytes atomic.Uint32
+}
+
+// rangeFence is the state of a FencedWriter for the range that starts at startKey.
+type rangeFence struct {
+	writer   *FencedWriter
+	startKey []byte
 	// fence is nil if the next attempt must advance the fence, which it does while it holds advanceLock. Unless isShared,
 	// it is a fence that no other writer has obtained, and that no batch carries which was given up.
-	fence       atomic.Pointer[[]byte]
+	fence       atomic.Pointer[bulkmoverpb.AdvanceFenceResponse]
 	advanceLock *semaphore.Weighted
 	// holdMs is the hold_ms of the next AdvanceFence.
 	holdMs atomic.Uint32
 	// hasUnknownOutcome is set from the end of a batch that is given up until the writer has advanced the fence.
 	hasUnknownOutcome atomic.Bool
-	// suggestedBatchBytes is from the latest response.
-	suggestedBatchBytes atomic.Uint32
 }
 
 // NewFencedWriter advances the fence of partition and returns a writer for it.
@@ -52,30 +62,58 @@ func (c *Client) newFencedWriter(ctx context.Context, partition string, isShared
 	if _, err := bulkmoverpb.ValidateRequest(&bulkmoverpb.AdvanceFenceRequest{Partition: partition}); err != nil {
 		return nil, newCallError(err, false, nil)
 	}
-	writer := &FencedWriter{client: c, partition: partition, isShared: isShared, advanceLock: semaphore.NewWeighted(1)}
-	if _, err := writer.obtainFence(ctx, time.Now()); err != nil {
+	writer := &FencedWriter{client: c, partition: partition, isShared: isShared}
+	if err := visitRanges(func(startKey []byte) (*bulkmoverpb.RangeBounds, error) {
+		advanced, err := writer.getRangeFence(startKey).obtainFence(ctx, time.Now())
+		return advanced.GetBounds(), err
+	}); err != nil {
 		return nil, err
 	}
 	return writer, nil
 }
 
-// Batch applies all of mutations, in order, or none.
+func (w *FencedWriter) getRangeFence(startKey []byte) *rangeFence {
+	state, isKnown := w.ranges.Load(string(startKey))
+	if !isKnown {
+		state, _ = w.ranges.LoadOrStore(string(startKey), &rangeFence{writer: w, startKey: startKey, advanceLock: semaphore.NewWeighted(1)})
+	}
+	return state.(*rangeFence)
+}
+
+// Batch applies all of mutations, in order, or none. If the partition has an atomic prefix, their keys must share that.
 func (w *FencedWriter) Batch(ctx context.Context, mutations []*bulkmoverpb.Mutation) error {
-	request := &bulkmoverpb.BatchRequest{Partition: w.partition, Mutations: mutations}
-	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
+	if err := bulkmoverpb.ValidateMutations(mutations); err != nil {
 		return newCallError(err, false, nil)
 	}
+	_, err := w.sendBatch(ctx, &bulkmoverpb.BatchRequest{Partition: w.partition, Mutations: mutations})
+	return err
+}
+
+// BatchByRange is for loaders. It takes keys with any atomic prefixes, and applies one Batch for each of their ranges.
+// After an error, some of those may have applied.
+func (w *FencedWriter) BatchByRange(ctx context.Context, mutations []*bulkmoverpb.Mutation) error {
+	if err := bulkmoverpb.ValidateMutations(mutations); err != nil {
+		return newCallError(err, false, nil)
+	}
+	return runByRange(ctx, w.client, w.partition, mutations, (*bulkmoverpb.Mutation).GetKey,
+		func(ctx context.Context, part []*bulkmoverpb.Mutation) (bool, error) {
+			return w.sendBatch(ctx, &bulkmoverpb.BatchRequest{Partition: w.partition, Mutations: part, AllowsAnyPrefixes: true})
+		})
+}
+
+func (w *FencedWriter) sendBatch(ctx context.Context, request *bulkmoverpb.BatchRequest) (hasCrossedBoundary bool, _ error) {
 	response := &bulkmoverpb.WriteResponse{}
 	batch := w.client.newCall(bulkmoverpb.KV_Batch_FullMethodName, kindIdentifiedWrite, w.partition, request, response)
 	batch.fenced = &fencedAttempt{writer: w}
+	batch.routeByKey(request.Mutations[0].Key)
 	err := batch.run(ctx)
-	if err == nil {
+	if attempt := batch.fenced; err == nil {
 		w.suggestedBatchBytes.Store(response.SuggestedBatchBytes)
 	} else if errors.Is(err, ErrOutcomeUnknown) {
-		w.hasUnknownOutcome.Store(true)
-		w.fence.CompareAndSwap(batch.fenced.fence, nil)
+		attempt.state.hasUnknownOutcome.Store(true)
+		attempt.state.fence.CompareAndSwap(attempt.fence, nil)
 	}
-	return err
+	return batch.hasCrossedBoundary(err), err
 }
 
 // GetSuggestedBatchBytes returns the bytes of keys and values above which a batch delays the group's other partitions,
@@ -83,19 +121,20 @@ func (w *FencedWriter) Batch(ctx context.Context, mutations []*bulkmoverpb.Mutat
 func (w *FencedWriter) GetSuggestedBatchBytes() int { return int(w.suggestedBatchBytes.Load()) }
 
 // obtainFence returns the writer's fence, and first advances it if needed. Its retry timeout counts from startedAt.
-func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[]byte, error) {
-	if fence := w.fence.Load(); fence != nil {
+func (r *rangeFence) obtainFence(ctx context.Context, startedAt time.Time) (*bulkmoverpb.AdvanceFenceResponse, error) {
+	w := r.writer
+	if fence := r.fence.Load(); fence != nil {
 		return fence, nil
 	}
-	if err := w.advanceLock.Acquire(ctx, 1); err != nil {
+	if err := r.advanceLock.Acquire(ctx, 1); err != nil {
 		return nil, newCallError(bulkmoverpb.NewUnavailable("the writer has not advanced its fence yet"), false, err)
 	}
-	defer w.advanceLock.Release(1)
-	if fence := w.fence.Load(); fence != nil {
+	defer r.advanceLock.Release(1)
+	if fence := r.fence.Load(); fence != nil {
 		return fence, nil
 	}
-	request := &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition, HoldMs: w.holdMs.Load(), IsShared: w.isShared}
-	hasUnknownOutcome := w.hasUnknownOutcome.Load()
+	request := &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition, HoldMs: r.holdMs.Load(), IsShared: w.isShared, IsForRange: true}
+	hasUnknownOutcome := r.hasUnknownOutcome.Load()
 	if hasUnknownOutcome && w.isShared {
 		request.HoldMs = 0 // A shared request for a hold can return the current fence, which that batch carries.
 	}
@@ -103,19 +142,33 @@ func (w *FencedWriter) obtainFence(ctx context.Context, startedAt time.Time) (*[
 	advance := w.client.newCall(bulkmoverpb.KV_AdvanceFence_FullMethodName, kindIdempotentWrite, w.partition,
 		request, response)
 	advance.startedAt = startedAt
+	advance.routeByKey(r.startKey)
 	if err := advance.run(ctx); err != nil {
 		return nil, err
 	}
-	w.holdMs.CompareAndSwap(request.HoldMs, 0)
-	w.hasUnknownOutcome.CompareAndSwap(hasUnknownOutcome, false)
-	w.fence.Store(&response.Fence)
-	return &response.Fence, nil
+	r.holdMs.CompareAndSwap(request.HoldMs, 0)
+	r.hasUnknownOutcome.CompareAndSwap(hasUnknownOutcome, false)
+	r.fence.Store(response)
+	return response, nil
+}
+
+// fenceUnknownOutcomes advances the fence of each range in which the writer has given up a batch.
+func (w *FencedWriter) fenceUnknownOutcomes(ctx context.Context, startedAt time.Time) error {
+	for _, value := range w.ranges.Range {
+		if state := value.(*rangeFence); state.hasUnknownOutcome.Load() {
+			if _, err := state.obtainFence(ctx, startedAt); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // fencedAttempt describes the latest attempt of a FencedWriter's batch.
 type fencedAttempt struct {
 	writer    *FencedWriter
-	fence     *[]byte
+	state     *rangeFence
+	fence     *bulkmoverpb.AdvanceFenceResponse
 	startedAt time.Time
 	// staleCount counts the batch's attempts that were refused for their fence.
 	staleCount int
@@ -126,7 +179,11 @@ func (c *call) attachFence(ctx context.Context) error {
 	if c.fenced == nil {
 		return nil
 	}
-	fence, err := c.fenced.writer.obtainFence(ctx, c.startedAt)
+	state := c.fenced.writer.getRangeFence(c.rangeStartKey)
+	fence, err := state.obtainFence(ctx, c.startedAt)
+	if err == nil {
+		err = c.fenced.writer.fenceUnknownOutcomes(ctx, c.startedAt)
+	}
 	if failure, hasFailed := errors.AsType[*callError](err); hasFailed {
 		// The error's class must describe the batch, not the AdvanceFence.
 		if c.mayHaveApplied {
@@ -134,18 +191,18 @@ func (c *call) attachFence(ctx context.Context) error {
 		}
 		return newCallError(failure.status.Err(), false, failure.cause)
 	}
-	c.fenced.fence, c.fenced.startedAt = fence, time.Now()
-	c.request.(*bulkmoverpb.BatchRequest).Fence = *fence
+	c.fenced.state, c.fenced.fence, c.fenced.startedAt = state, fence, time.Now()
+	c.request.(*bulkmoverpb.BatchRequest).Fence = fence.Fence
 	return nil
 }
 
 // recordStaleFence handles the refusal of the attempt because the partition has another fence.
 func (a *fencedAttempt) recordStaleFence() {
-	w := a.writer
+	r := a.state
 	a.staleCount++
 	holdMs := uint32(min(fenceHoldFactor*time.Since(a.startedAt)+time.Millisecond, bulkmoverpb.MaxFenceHold).Milliseconds())
-	for previous := w.holdMs.Load(); previous < holdMs && !w.holdMs.CompareAndSwap(previous, holdMs); {
-		previous = w.holdMs.Load()
+	for previous := r.holdMs.Load(); previous < holdMs && !r.holdMs.CompareAndSwap(previous, holdMs); {
+		previous = r.holdMs.Load()
 	}
-	w.fence.CompareAndSwap(a.fence, nil)
+	r.fence.CompareAndSwap(a.fence, nil)
 }

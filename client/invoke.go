@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 var _ grpc.ClientConnInterface = (*Client)(nil)
@@ -34,6 +35,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.KV_AdvanceFence_FullMethodName:     kindIdempotentWrite,
 
 	bulkmoverpb.Directory_Lookup_FullMethodName:          kindRead,
+	bulkmoverpb.Directory_ListRanges_FullMethodName:      kindRead,
 	bulkmoverpb.Directory_GetControlRoute_FullMethodName: kindRead,
 
 	bulkmoverpb.Admin_GetStatus_FullMethodName:         kindRead,
@@ -41,6 +43,8 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_GetPartition_FullMethodName:      kindRead,
 	bulkmoverpb.Admin_ListPartitions_FullMethodName:    kindRead,
 	bulkmoverpb.Admin_VerifyPartition_FullMethodName:   kindRead,
+	bulkmoverpb.Admin_SampleKeys_FullMethodName:        kindRead,
+	bulkmoverpb.Admin_PlanSplit_FullMethodName:         kindRead,
 	bulkmoverpb.Admin_GetMove_FullMethodName:           kindRead,
 	bulkmoverpb.Admin_ListMoves_FullMethodName:         kindRead,
 	bulkmoverpb.Admin_CreatePartition_FullMethodName:   kindWrite,
@@ -50,6 +54,9 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_UpdateRestore_FullMethodName:     kindIdempotentWrite,
 	bulkmoverpb.Admin_RecordBackup_FullMethodName:      kindIdempotentWrite,
 	bulkmoverpb.Admin_StartMove_FullMethodName:         kindIdempotentWrite,
+	bulkmoverpb.Admin_StartRangeMove_FullMethodName:    kindIdempotentWrite,
+	bulkmoverpb.Admin_SetAtomicPrefix_FullMethodName:   kindIdempotentWrite,
+	bulkmoverpb.Admin_SplitPartition_FullMethodName:    kindIdempotentWrite,
 	bulkmoverpb.Admin_UpdateMove_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_CancelMove_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_AddGroup_FullMethodName:          kindIdempotentWrite,
@@ -84,15 +91,42 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	if kind == kindIdempotentWrite {
 		request = addRequestID(request)
 	}
-	routed := c.newCall(method, kind, partition, request, response)
-	routed.options = options
-	if partition == "" {
-		defer c.expireWritePosition(method, request)
+	if partition != "" {
+		return c.invokeData(ctx, method, partition, request, response, options)
 	}
+	routed := c.newCall(method, kind, "", request, response)
+	routed.options = options
+	defer c.expireWritePosition(method, request)
 	if ordered, ok := request.(sequencedRequest); ok && kind != kindRead && needsSequenceNumber(ordered) {
 		return runInSequence(ctx, routed, ordered)
 	}
 	return routed.run(ctx)
+}
+
+// invokeData sends a valid request of the KV service to the ranges of partition that hold its keys.
+func (c *Client) invokeData(ctx context.Context, method, partition string, request, response any, options []grpc.CallOption) error {
+	send := func(request any) error {
+		routed := c.newCall(method, methodKinds[method], partition, request, response)
+		routed.options = options
+		if key, hasKey := getRoutingKey(request); hasKey {
+			routed.routeByKey(key)
+		}
+		return routed.run(ctx)
+	}
+	if messagepb.IsRangeName(partition) {
+		return send(request)
+	}
+	switch request := request.(type) {
+	case *bulkmoverpb.MultiGetRequest:
+		if results, isExpected := response.(*bulkmoverpb.MultiGetResponse); isExpected && len(request.Keys) > 0 {
+			return c.invokeMultiGet(ctx, request, results, options)
+		}
+	case *bulkmoverpb.ScanRequest:
+		if page, isExpected := response.(*bulkmoverpb.ScanResponse); isExpected {
+			return skipEmptyPages(request, page, func(request *bulkmoverpb.ScanRequest) error { return send(request) })
+		}
+	}
+	return send(request)
 }
 
 // newCall returns a call with the client's limits. request must be valid.

@@ -15,7 +15,7 @@ func (c *Client) Get(ctx context.Context, partition string, key []byte) (value [
 	return response.GetValue(), response.GetFound(), err
 }
 
-// MultiGet returns one result per key, in order, from one snapshot.
+// MultiGet returns one result per key, in order, from one snapshot of each range.
 func (c *Client) MultiGet(ctx context.Context, partition string, keys [][]byte) ([]*bulkmoverpb.GetResponse, error) {
 	response, err := bulkmoverpb.NewKVClient(c).MultiGet(ctx,
 		&bulkmoverpb.MultiGetRequest{Partition: partition, Keys: keys})
@@ -48,7 +48,7 @@ func (c *Client) PutIfAbsent(ctx context.Context, partition string, key, value [
 	return response.GetSwapped(), err
 }
 
-// Batch applies all of mutations, in order, or none.
+// Batch applies all of mutations, in order, or none. If partition has an atomic prefix, their keys must share that.
 func (c *Client) Batch(ctx context.Context, partition string, mutations []*bulkmoverpb.Mutation) error {
 	_, err := bulkmoverpb.NewKVClient(c).Batch(ctx,
 		&bulkmoverpb.BatchRequest{Partition: partition, Mutations: mutations})

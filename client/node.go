@@ -223,7 +223,7 @@ type outcome struct {
 func (o outcome) isFromLeader() bool {
 	reason := o.refusal.GetReason()
 	return o.err == nil || reason == bulkmoverpb.Refusal_REASON_NOT_FOUND ||
-		reason == bulkmoverpb.Refusal_REASON_CUTOVER
+		reason == bulkmoverpb.Refusal_REASON_CUTOVER || o.refusal.GetRangeBounds() != nil
 }
 
 func (o outcome) getMessage() string { return status.Convert(o.err).Message() }

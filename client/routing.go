@@ -18,7 +18,7 @@ type partitionRoute struct {
 	epoch uint64
 }
 
-// partitionEntry caches the route of one partition.
+// partitionEntry caches the route of one partition or range.
 type partitionEntry struct {
 	name  string
 	route atomic.Pointer[partitionRoute] // nil if unknown
@@ -117,6 +117,7 @@ func (c *Client) runLookup(entry *partitionEntry, obsolete *partitionRoute) outc
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	err := directoryCall.run(ctx)
+	c.refreshRanges(ctx, entry.name, route.RangeCount)
 	cancel()
 	if err == nil && isDataRoute(route) {
 		listed := &partitionRoute{group: c.updateGroup(route), epoch: route.Epoch}
@@ -125,6 +126,7 @@ func (c *Client) runLookup(entry *partitionEntry, obsolete *partitionRoute) outc
 		return outcome{isAnswered: true}
 	}
 	if refusal := bulkmoverpb.GetRefusal(err); refusal != nil && !refusal.IsRetryable() {
+		c.forgetRanges(entry.name)
 		c.partitions.CompareAndDelete(entry.name, entry)
 		return outcome{err: err, refusal: refusal, isAnswered: true}
 	}

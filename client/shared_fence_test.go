@@ -37,7 +37,7 @@ func TestSharedWriterNeverReusesTheFenceOfItsAbandonedBatch(t *testing.T) {
 		})
 		mutations := []*bulkmoverpb.Mutation{{Key: testKey}}
 		requireSuccess(t, writer.Batch(newTestContext(t), mutations))
-		lateRefusal := fencedAttempt{writer: writer, fence: new([]byte), startedAt: time.Now()}
+		lateRefusal := fencedAttempt{state: writer.getRangeFence(nil), fence: &bulkmoverpb.AdvanceFenceResponse{}, startedAt: time.Now()}
 		lateRefusal.recordStaleFence()
 
 		abandonedIndex := fenceIndex.Load()

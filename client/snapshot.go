@@ -1,26 +1,15 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"sync/atomic"
-	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
+	"sort"
+	"sync"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/base/notify"
-)
-
-const (
-	// renewalsPerLease lets a lease survive several failed renewals.
-	renewalsPerLease = 6
-	// releaseTimeout bounds Snapshot.Close. A snapshot that is not released ends with its lease.
-	releaseTimeout = time.Second
 )
 
 var (
@@ -31,49 +20,53 @@ var (
 	ErrSnapshotsUnsupported = fmt.Errorf("snapshots unsupported: %w", ErrInvalid)
 )
 
-// Snapshot is one version of a partition. Each of its reads returns that version or an error. It is safe for concurrent
-// use, and renews its lease in the background until it or its Client is closed.
+// Snapshot is one version of each range of a partition. Each of its reads returns that version or an error. It is safe
+// for concurrent use, and renews its leases in the background until it or its Client is closed.
 type Snapshot struct {
-	client    *Client
 	partition string
-	opened    *bulkmoverpb.OpenSnapshotResponse
-	// ctx ends with the client, or with the error of all further reads as its cause.
-	ctx context.Context
-	end context.CancelCauseFunc
-	// isRelayed is true while calls go through the partition's group, because the snapshot's node was unreachable.
-	isRelayed atomic.Bool
+	// ranges is in key order, and covers all keys.
+	ranges []*rangeSnapshot
 }
 
-// OpenSnapshot is one linearizable read, of the whole of partition. ctx bounds only this call. The caller must Close
-// the snapshot, because its node keeps every value that is overwritten or deleted meanwhile.
+// OpenSnapshot is one linearizable read of each whole range of partition. ctx bounds only this call. The caller must
+// Close the snapshot, because its nodes keep every value that is overwritten or deleted meanwhile.
 func (c *Client) OpenSnapshot(ctx context.Context, partition string) (*Snapshot, error) {
-	opened, err := bulkmoverpb.NewKVClient(c).OpenSnapshot(ctx, &bulkmoverpb.OpenSnapshotRequest{Partition: partition})
-	if status.Code(err) == codes.Unimplemented {
-		return nil, &callError{class: ErrSnapshotsUnsupported, status: status.Newf(codes.Unimplemented,
-			"a node that serves partition %q runs a release without snapshot reads; upgrade every node, or read without a snapshot",
-			partition)}
-	} else if err != nil {
+	s := &Snapshot{partition: partition}
+	if err := visitRanges(func(startKey []byte) (*bulkmoverpb.RangeBounds, error) {
+		opened, err := c.openRangeSnapshot(ctx, partition, startKey)
+		if err != nil {
+			return nil, err
+		}
+		s.ranges = append(s.ranges, opened)
+		return opened.opened.Bounds, nil
+	}); err != nil {
+		s.Close()
 		return nil, err
 	}
-	s := &Snapshot{client: c, partition: partition, opened: opened}
-	s.ctx, s.end = context.WithCancelCause(c.ctx)
-	go s.runRenewals()
 	return s, nil
 }
 
-// GetVersion returns the partition's version in the snapshot.
-func (s *Snapshot) GetVersion() uint64 { return s.opened.Version }
+// GetVersion returns the partition's version in the snapshot, which is the sum of its ranges' versions.
+func (s *Snapshot) GetVersion() (version uint64) {
+	for _, part := range s.ranges {
+		version += part.opened.Version
+	}
+	return version
+}
 
 // Scan is Client.Scan at the snapshot. request.Partition may be empty.
 func (s *Snapshot) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
-	if request.GetPartition() == "" {
-		named := &bulkmoverpb.ScanRequest{Partition: s.partition}
-		proto.Merge(named, request)
-		request = named
-	}
 	response := &bulkmoverpb.ScanResponse{}
-	if err := s.invoke(ctx, bulkmoverpb.KV_ScanSnapshot_FullMethodName,
-		&bulkmoverpb.ScanSnapshotRequest{SnapshotToken: s.opened.SnapshotToken, Scan: request}, response); err != nil {
+	if err := skipEmptyPages(cmp.Or(request, &bulkmoverpb.ScanRequest{}), response, func(request *bulkmoverpb.ScanRequest) error {
+		part := s.ranges[sort.Search(len(s.ranges), func(index int) bool {
+			return bytes.Compare(s.ranges[index].opened.Bounds.GetStartKey(), getScanStart(request)) > 0
+		})-1]
+		if request.Partition == "" || request.Partition == s.partition {
+			request = copyWithPartition(request, part.name)
+		}
+		return part.invoke(ctx, bulkmoverpb.KV_ScanSnapshot_FullMethodName,
+			&bulkmoverpb.ScanSnapshotRequest{SnapshotToken: part.opened.SnapshotToken, Scan: request}, response)
+	}); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -86,113 +79,9 @@ func (s *Snapshot) ScanAll(ctx context.Context, request *bulkmoverpb.ScanRequest
 
 // Close releases the snapshot, and ends its reads in progress. It may be called more than once.
 func (s *Snapshot) Close() {
-	if s.ctx.Err() != nil {
-		return
+	var releases sync.WaitGroup
+	for _, part := range s.ranges {
+		releases.Go(part.close)
 	}
-	s.end(s.newLostError("it was closed"))
-	ctx, cancel := context.WithTimeout(s.client.ctx, releaseTimeout)
-	defer cancel()
-	_ = s.sendOnce(ctx, bulkmoverpb.KV_ReleaseSnapshot_FullMethodName, s.newRequest(), &bulkmoverpb.SnapshotResponse{}, 0)
-}
-
-func (s *Snapshot) newRequest() *bulkmoverpb.SnapshotRequest {
-	return &bulkmoverpb.SnapshotRequest{Partition: s.partition, SnapshotToken: s.opened.SnapshotToken}
-}
-
-func (s *Snapshot) newLostError(cause string) error {
-	return newCallError(bulkmoverpb.NewSnapshotLost("the snapshot of partition %q is lost: %s", s.partition, cause), false, nil)
-}
-
-// runRenewals ends the snapshot once its node has been unreachable for a whole lease, so that no read waits for ever.
-// It counts attempts instead of time, so that after a pause of this process the node decides.
-func (s *Snapshot) runRenewals() {
-	lease := max(time.Duration(s.opened.LeaseMs)*time.Millisecond, bulkmoverpb.MinSnapshotLease)
-	interval, failureCount := lease/renewalsPerLease, 0
-	for delay := interval; notify.Sleep(s.ctx, delay) == nil; {
-		startedAt := time.Now()
-		ctx, cancel := context.WithTimeout(s.ctx, interval)
-		err := s.invoke(ctx, bulkmoverpb.KV_RenewSnapshot_FullMethodName, s.newRequest(), &bulkmoverpb.SnapshotResponse{})
-		cancel()
-		delay = interval - time.Since(startedAt)
-		// An overloaded node answers, and reads can renew the lease although these calls are refused.
-		if err == nil || bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED {
-			failureCount = 0
-		} else if failureCount++; failureCount >= renewalsPerLease {
-			s.end(s.newLostError(fmt.Sprintf("its lease could not be renewed for %v: %v", lease, err)))
-		}
-	}
-}
-
-// invoke repeats a call within the client's limits. It alternates between the two paths to the snapshot's node, while
-// that is unreachable.
-func (s *Snapshot) invoke(ctx context.Context, method string, request, response any) error {
-	if _, err := bulkmoverpb.ValidateRequest(request); err != nil {
-		return newCallError(err, false, nil)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(s.ctx, cancel)()
-	settings, startedAt, backoff := &s.client.settings, time.Now(), time.Duration(0)
-	for attemptCount := 0; s.ctx.Err() == nil; attemptCount++ {
-		err := s.sendOnce(ctx, method, request, response, attemptCount)
-		if errors.Is(err, ErrSnapshotLost) {
-			s.end(err)
-		}
-		if err == nil || errors.Is(err, ErrSnapshotLost) {
-			return err
-		}
-		elapsed := time.Since(startedAt)
-		backoff = computeBackoff(backoff, elapsed)
-		if status.Code(err) == codes.ResourceExhausted {
-			backoff = max(backoff, min(elapsed, maxOverloadBackoff))
-		}
-		var cause error
-		switch {
-		case s.ctx.Err() != nil:
-		case !isTransientFailure(err) || settings.disableRetries && attemptCount > 0:
-			return err
-		case settings.retryTimeout > 0 && elapsed >= settings.retryTimeout ||
-			s.client.hasUnreachableTimeoutExpired(settings.unreachableTimeout, elapsed):
-			cause = fmt.Errorf("still unavailable after %v", elapsed.Round(time.Second))
-		default:
-			cause = notify.Sleep(ctx, backoff)
-		}
-		if cause != nil && s.ctx.Err() == nil {
-			return newCallError(err, false, fmt.Errorf("node %s, which holds the snapshot: %w", s.opened.NodeAddress, cause))
-		}
-	}
-	if s.client.ctx.Err() != nil {
-		return newCallError(bulkmoverpb.NewInvalid("%v", errClosed), false, nil)
-	}
-	return context.Cause(s.ctx)
-}
-
-func isTransientFailure(err error) bool {
-	if refusal := bulkmoverpb.GetRefusal(err); refusal != nil {
-		return refusal.IsRetryable()
-	}
-	code := status.Code(err)
-	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled
-}
-
-// sendOnce takes the path that worked last. After a failure, it selects the other one for the next attempt.
-func (s *Snapshot) sendOnce(ctx context.Context, method string, request, response any, attemptCount int) (err error) {
-	isRelayed := s.isRelayed.Load()
-	if isRelayed {
-		relayed := s.client.newCall(method, kindRead, s.partition, request, response)
-		relayed.disableRetries = true
-		err = relayed.run(ctx)
-	} else {
-		err = s.client.invokeNode(ctx, s.opened.NodeAddress, method, request, response, attemptCount)
-	}
-	switch code := status.Code(err); {
-	case code == codes.Unimplemented && !isRelayed:
-		return s.newLostError("its node has restarted with an earlier release")
-	case code == codes.Unimplemented:
-		err = newCallError(bulkmoverpb.NewUnavailable("a node of an earlier release cannot forward the call"), false, nil)
-	case code != codes.Unavailable && code != codes.DeadlineExceeded:
-		return err
-	}
-	s.isRelayed.CompareAndSwap(isRelayed, !isRelayed && !s.client.settings.disableRelays)
-	return err
+	releases.Wait()
 }

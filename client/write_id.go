@@ -42,6 +42,7 @@ func (c *Client) expireWritePosition(method string, request any) {
 		method != bulkmoverpb.Admin_DropPartition_FullMethodName {
 		return
 	}
+	c.forgetRanges(named.GetName())
 	if entry, isCached := c.partitions.Load(named.GetName()); isCached {
 		entry.(*partitionEntry).writePosition.expiresAfter.Store(0)
 	}
@@ -55,6 +56,8 @@ type identifiedWrite struct {
 	isSupplied bool
 	// wasStale is true once an attempt was refused with REASON_STALE_WRITE_ID.
 	wasStale bool
+	// positionRange names the range whose write position the call has refreshed.
+	positionRange string
 }
 
 // attachWriteID replaces the request by a copy that has the ID in c.write.
@@ -62,7 +65,8 @@ func (c *call) attachWriteID(ctx context.Context) error {
 	if err := c.refreshWritePosition(ctx); err != nil {
 		return err
 	}
-	write := &identifiedWrite{}
+	c.selectRange()
+	write := &identifiedWrite{positionRange: c.partition}
 	if supplied := c.request.(interface{ GetWriteId() *bulkmoverpb.WriteID }).GetWriteId(); supplied != nil {
 		write.id.Position, write.id.Nonce = supplied.Position, supplied.Nonce
 		write.id.IsFirstAttempt, write.isSupplied = supplied.IsFirstAttempt, true
@@ -111,6 +115,7 @@ func (c *call) refreshWritePosition(ctx context.Context) error {
 	read := c.client.newCall(bulkmoverpb.KV_GetWritePosition_FullMethodName, kindRead, c.partition,
 		&bulkmoverpb.GetWritePositionRequest{Partition: c.partition}, &bulkmoverpb.GetWritePositionResponse{})
 	read.startedAt = c.startedAt
+	read.routedPartition, read.routingKey, read.rangeStartKey = c.routedPartition, c.routingKey, c.rangeStartKey
 	return read.run(ctx)
 }
 

@@ -8,6 +8,7 @@ package bulkmoverpb
 
 import (
 	context "context"
+	messagepb "github.com/porchester-graph/bulkmover/api/messagepb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -20,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Directory_Lookup_FullMethodName          = "/bulkmover.v1.Directory/Lookup"
+	Directory_ListRanges_FullMethodName      = "/bulkmover.v1.Directory/ListRanges"
 	Directory_GetControlRoute_FullMethodName = "/bulkmover.v1.Directory/GetControlRoute"
 )
 
@@ -31,6 +33,8 @@ const (
 // a call or, with the metadata bulkmover-direct, refuses it with REASON_NOT_LEADER and the control group's route.
 type DirectoryClient interface {
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*Route, error)
+	// ListRanges returns the bounds of a partition's ranges. It can lack the latest splits.
+	ListRanges(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*messagepb.ListRangesResponse, error)
 	// GetControlRoute returns the control group's own route.
 	GetControlRoute(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Route, error)
 }
@@ -47,6 +51,16 @@ func (c *directoryClient) Lookup(ctx context.Context, in *LookupRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Route)
 	err := c.cc.Invoke(ctx, Directory_Lookup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *directoryClient) ListRanges(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*messagepb.ListRangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(messagepb.ListRangesResponse)
+	err := c.cc.Invoke(ctx, Directory_ListRanges_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +85,8 @@ func (c *directoryClient) GetControlRoute(ctx context.Context, in *Empty, opts .
 // a call or, with the metadata bulkmover-direct, refuses it with REASON_NOT_LEADER and the control group's route.
 type DirectoryServer interface {
 	Lookup(context.Context, *LookupRequest) (*Route, error)
+	// ListRanges returns the bounds of a partition's ranges. It can lack the latest splits.
+	ListRanges(context.Context, *LookupRequest) (*messagepb.ListRangesResponse, error)
 	// GetControlRoute returns the control group's own route.
 	GetControlRoute(context.Context, *Empty) (*Route, error)
 	mustEmbedUnimplementedDirectoryServer()
@@ -85,6 +101,9 @@ type UnimplementedDirectoryServer struct{}
 
 func (UnimplementedDirectoryServer) Lookup(context.Context, *LookupRequest) (*Route, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
+}
+func (UnimplementedDirectoryServer) ListRanges(context.Context, *LookupRequest) (*messagepb.ListRangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRanges not implemented")
 }
 func (UnimplementedDirectoryServer) GetControlRoute(context.Context, *Empty) (*Route, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetControlRoute not implemented")
@@ -128,6 +147,24 @@ func _Directory_Lookup_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Directory_ListRanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DirectoryServer).ListRanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Directory_ListRanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DirectoryServer).ListRanges(ctx, req.(*LookupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Directory_GetControlRoute_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -158,6 +195,10 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Directory_Lookup_Handler,
 		},
 		{
+			MethodName: "ListRanges",
+			Handler:    _Directory_ListRanges_Handler,
+		},
+		{
 			MethodName: "GetControlRoute",
 			Handler:    _Directory_GetControlRoute_Handler,
 		},
@@ -176,10 +217,15 @@ const (
 	Admin_DropPartition_FullMethodName     = "/bulkmover.v1.Admin/DropPartition"
 	Admin_DiscardCopy_FullMethodName       = "/bulkmover.v1.Admin/DiscardCopy"
 	Admin_VerifyPartition_FullMethodName   = "/bulkmover.v1.Admin/VerifyPartition"
+	Admin_SetAtomicPrefix_FullMethodName   = "/bulkmover.v1.Admin/SetAtomicPrefix"
+	Admin_SampleKeys_FullMethodName        = "/bulkmover.v1.Admin/SampleKeys"
+	Admin_PlanSplit_FullMethodName         = "/bulkmover.v1.Admin/PlanSplit"
+	Admin_SplitPartition_FullMethodName    = "/bulkmover.v1.Admin/SplitPartition"
 	Admin_BeginRestore_FullMethodName      = "/bulkmover.v1.Admin/BeginRestore"
 	Admin_UpdateRestore_FullMethodName     = "/bulkmover.v1.Admin/UpdateRestore"
 	Admin_RecordBackup_FullMethodName      = "/bulkmover.v1.Admin/RecordBackup"
 	Admin_StartMove_FullMethodName         = "/bulkmover.v1.Admin/StartMove"
+	Admin_StartRangeMove_FullMethodName    = "/bulkmover.v1.Admin/StartRangeMove"
 	Admin_GetMove_FullMethodName           = "/bulkmover.v1.Admin/GetMove"
 	Admin_ListMoves_FullMethodName         = "/bulkmover.v1.Admin/ListMoves"
 	Admin_UpdateMove_FullMethodName        = "/bulkmover.v1.Admin/UpdateMove"
@@ -213,13 +259,24 @@ type AdminClient interface {
 	DiscardCopy(ctx context.Context, in *DiscardCopyRequest, opts ...grpc.CallOption) (*Empty, error)
 	// VerifyPartition rescans every replica at one version.
 	VerifyPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Verification, error)
+	// SetAtomicPrefix permits splits between the prefixes, and makes the partition refuse each batch across them.
+	SetAtomicPrefix(ctx context.Context, in *messagepb.SetAtomicPrefixRequest, opts ...grpc.CallOption) (*Partition, error)
+	// SampleKeys watches the requests of one range for a second.
+	SampleKeys(ctx context.Context, in *messagepb.SampleKeysRequest, opts ...grpc.CallOption) (*messagepb.KeySample, error)
+	// PlanSplit chooses a key for SplitPartition, and changes nothing. If no split can help, its refusal says why.
+	PlanSplit(ctx context.Context, in *messagepb.PlanSplitRequest, opts ...grpc.CallOption) (*messagepb.SplitPlan, error)
+	// SplitPartition makes a range start at a key, in the group that has the key. It succeeds if one starts there already.
+	SplitPartition(ctx context.Context, in *messagepb.SplitPartitionRequest, opts ...grpc.CallOption) (*Partition, error)
 	// BeginRestore reserves a name for a partition whose records the caller then copies into its group. It returns the
 	// unfinished restore of the same content, if there is one.
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
 	UpdateRestore(ctx context.Context, in *UpdateRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
 	// RecordBackup raises Partition.last_backup_unix_ms.
 	RecordBackup(ctx context.Context, in *RecordBackupRequest, opts ...grpc.CallOption) (*Empty, error)
+	// StartMove refuses a split partition.
 	StartMove(ctx context.Context, in *StartMoveRequest, opts ...grpc.CallOption) (*Move, error)
+	// StartRangeMove is StartMove for the range that holds range_key.
+	StartRangeMove(ctx context.Context, in *StartMoveRequest, opts ...grpc.CallOption) (*Move, error)
 	GetMove(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*Move, error)
 	ListMoves(ctx context.Context, in *ListMovesRequest, opts ...grpc.CallOption) (*ListMovesResponse, error)
 	UpdateMove(ctx context.Context, in *UpdateMoveRequest, opts ...grpc.CallOption) (*Move, error)
@@ -338,6 +395,46 @@ func (c *adminClient) VerifyPartition(ctx context.Context, in *PartitionRequest,
 	return out, nil
 }
 
+func (c *adminClient) SetAtomicPrefix(ctx context.Context, in *messagepb.SetAtomicPrefixRequest, opts ...grpc.CallOption) (*Partition, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Partition)
+	err := c.cc.Invoke(ctx, Admin_SetAtomicPrefix_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SampleKeys(ctx context.Context, in *messagepb.SampleKeysRequest, opts ...grpc.CallOption) (*messagepb.KeySample, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(messagepb.KeySample)
+	err := c.cc.Invoke(ctx, Admin_SampleKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) PlanSplit(ctx context.Context, in *messagepb.PlanSplitRequest, opts ...grpc.CallOption) (*messagepb.SplitPlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(messagepb.SplitPlan)
+	err := c.cc.Invoke(ctx, Admin_PlanSplit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SplitPartition(ctx context.Context, in *messagepb.SplitPartitionRequest, opts ...grpc.CallOption) (*Partition, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Partition)
+	err := c.cc.Invoke(ctx, Admin_SplitPartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Restore, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Restore)
@@ -372,6 +469,16 @@ func (c *adminClient) StartMove(ctx context.Context, in *StartMoveRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Move)
 	err := c.cc.Invoke(ctx, Admin_StartMove_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) StartRangeMove(ctx context.Context, in *StartMoveRequest, opts ...grpc.CallOption) (*Move, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Move)
+	err := c.cc.Invoke(ctx, Admin_StartRangeMove_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -517,13 +624,24 @@ type AdminServer interface {
 	DiscardCopy(context.Context, *DiscardCopyRequest) (*Empty, error)
 	// VerifyPartition rescans every replica at one version.
 	VerifyPartition(context.Context, *PartitionRequest) (*Verification, error)
+	// SetAtomicPrefix permits splits between the prefixes, and makes the partition refuse each batch across them.
+	SetAtomicPrefix(context.Context, *messagepb.SetAtomicPrefixRequest) (*Partition, error)
+	// SampleKeys watches the requests of one range for a second.
+	SampleKeys(context.Context, *messagepb.SampleKeysRequest) (*messagepb.KeySample, error)
+	// PlanSplit chooses a key for SplitPartition, and changes nothing. If no split can help, its refusal says why.
+	PlanSplit(context.Context, *messagepb.PlanSplitRequest) (*messagepb.SplitPlan, error)
+	// SplitPartition makes a range start at a key, in the group that has the key. It succeeds if one starts there already.
+	SplitPartition(context.Context, *messagepb.SplitPartitionRequest) (*Partition, error)
 	// BeginRestore reserves a name for a partition whose records the caller then copies into its group. It returns the
 	// unfinished restore of the same content, if there is one.
 	BeginRestore(context.Context, *BeginRestoreRequest) (*Restore, error)
 	UpdateRestore(context.Context, *UpdateRestoreRequest) (*Restore, error)
 	// RecordBackup raises Partition.last_backup_unix_ms.
 	RecordBackup(context.Context, *RecordBackupRequest) (*Empty, error)
+	// StartMove refuses a split partition.
 	StartMove(context.Context, *StartMoveRequest) (*Move, error)
+	// StartRangeMove is StartMove for the range that holds range_key.
+	StartRangeMove(context.Context, *StartMoveRequest) (*Move, error)
 	GetMove(context.Context, *MoveRequest) (*Move, error)
 	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
 	UpdateMove(context.Context, *UpdateMoveRequest) (*Move, error)
@@ -579,6 +697,18 @@ func (UnimplementedAdminServer) DiscardCopy(context.Context, *DiscardCopyRequest
 func (UnimplementedAdminServer) VerifyPartition(context.Context, *PartitionRequest) (*Verification, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyPartition not implemented")
 }
+func (UnimplementedAdminServer) SetAtomicPrefix(context.Context, *messagepb.SetAtomicPrefixRequest) (*Partition, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetAtomicPrefix not implemented")
+}
+func (UnimplementedAdminServer) SampleKeys(context.Context, *messagepb.SampleKeysRequest) (*messagepb.KeySample, error) {
+	return nil, status.Error(codes.Unimplemented, "method SampleKeys not implemented")
+}
+func (UnimplementedAdminServer) PlanSplit(context.Context, *messagepb.PlanSplitRequest) (*messagepb.SplitPlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method PlanSplit not implemented")
+}
+func (UnimplementedAdminServer) SplitPartition(context.Context, *messagepb.SplitPartitionRequest) (*Partition, error) {
+	return nil, status.Error(codes.Unimplemented, "method SplitPartition not implemented")
+}
 func (UnimplementedAdminServer) BeginRestore(context.Context, *BeginRestoreRequest) (*Restore, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginRestore not implemented")
 }
@@ -590,6 +720,9 @@ func (UnimplementedAdminServer) RecordBackup(context.Context, *RecordBackupReque
 }
 func (UnimplementedAdminServer) StartMove(context.Context, *StartMoveRequest) (*Move, error) {
 	return nil, status.Error(codes.Unimplemented, "method StartMove not implemented")
+}
+func (UnimplementedAdminServer) StartRangeMove(context.Context, *StartMoveRequest) (*Move, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartRangeMove not implemented")
 }
 func (UnimplementedAdminServer) GetMove(context.Context, *MoveRequest) (*Move, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMove not implemented")
@@ -810,6 +943,78 @@ func _Admin_VerifyPartition_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetAtomicPrefix_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.SetAtomicPrefixRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetAtomicPrefix(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetAtomicPrefix_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetAtomicPrefix(ctx, req.(*messagepb.SetAtomicPrefixRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SampleKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.SampleKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SampleKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SampleKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SampleKeys(ctx, req.(*messagepb.SampleKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_PlanSplit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.PlanSplitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PlanSplit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PlanSplit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PlanSplit(ctx, req.(*messagepb.PlanSplitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SplitPartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.SplitPartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SplitPartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SplitPartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SplitPartition(ctx, req.(*messagepb.SplitPartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_BeginRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BeginRestoreRequest)
 	if err := dec(in); err != nil {
@@ -878,6 +1083,24 @@ func _Admin_StartMove_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).StartMove(ctx, req.(*StartMoveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_StartRangeMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartMoveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).StartRangeMove(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_StartRangeMove_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).StartRangeMove(ctx, req.(*StartMoveRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1142,6 +1365,22 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_VerifyPartition_Handler,
 		},
 		{
+			MethodName: "SetAtomicPrefix",
+			Handler:    _Admin_SetAtomicPrefix_Handler,
+		},
+		{
+			MethodName: "SampleKeys",
+			Handler:    _Admin_SampleKeys_Handler,
+		},
+		{
+			MethodName: "PlanSplit",
+			Handler:    _Admin_PlanSplit_Handler,
+		},
+		{
+			MethodName: "SplitPartition",
+			Handler:    _Admin_SplitPartition_Handler,
+		},
+		{
 			MethodName: "BeginRestore",
 			Handler:    _Admin_BeginRestore_Handler,
 		},
@@ -1156,6 +1395,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StartMove",
 			Handler:    _Admin_StartMove_Handler,
+		},
+		{
+			MethodName: "StartRangeMove",
+			Handler:    _Admin_StartRangeMove_Handler,
 		},
 		{
 			MethodName: "GetMove",

@@ -171,8 +171,24 @@ type ResultBatch_Result = messagepb.ResultBatch_Result
 
 // Symbols defined in public import of bulkmoverpb/ranges.proto.
 
+type PlanSplitRequest_Metric = messagepb.PlanSplitRequest_Metric
+
+const PlanSplitRequest_METRIC_LOAD = messagepb.PlanSplitRequest_METRIC_LOAD
+const PlanSplitRequest_METRIC_SIZE = messagepb.PlanSplitRequest_METRIC_SIZE
+
+var PlanSplitRequest_Metric_name = messagepb.PlanSplitRequest_Metric_name
+var PlanSplitRequest_Metric_value = messagepb.PlanSplitRequest_Metric_value
+
 type RangeBounds = messagepb.RangeBounds
 type AtomicPrefix = messagepb.AtomicPrefix
+type ListRangesResponse = messagepb.ListRangesResponse
+type SetAtomicPrefixRequest = messagepb.SetAtomicPrefixRequest
+type SplitPartitionRequest = messagepb.SplitPartitionRequest
+type SampleKeysRequest = messagepb.SampleKeysRequest
+type KeySample = messagepb.KeySample
+type PlanSplitRequest = messagepb.PlanSplitRequest
+type SplitPlan = messagepb.SplitPlan
+type KeySample_Key = messagepb.KeySample_Key
 
 var File_bulkmoverpb_aliases_proto protoreflect.FileDescriptor
 

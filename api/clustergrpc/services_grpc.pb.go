@@ -10,6 +10,7 @@ import (
 	context "context"
 	bulkmoverpb "github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	clusterpb "github.com/porchester-graph/bulkmover/api/clusterpb"
+	messagepb "github.com/porchester-graph/bulkmover/api/messagepb"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -136,6 +137,8 @@ const (
 	Peer_GetGroupStatus_FullMethodName     = "/bulkmover.cluster.v1.Peer/GetGroupStatus"
 	Peer_GetNodeStatus_FullMethodName      = "/bulkmover.cluster.v1.Peer/GetNodeStatus"
 	Peer_DescribePartitions_FullMethodName = "/bulkmover.cluster.v1.Peer/DescribePartitions"
+	Peer_SampleKeys_FullMethodName         = "/bulkmover.cluster.v1.Peer/SampleKeys"
+	Peer_FindMiddleKey_FullMethodName      = "/bulkmover.cluster.v1.Peer/FindMiddleKey"
 	Peer_GetOutgoingMove_FullMethodName    = "/bulkmover.cluster.v1.Peer/GetOutgoingMove"
 	Peer_VerifyStore_FullMethodName        = "/bulkmover.cluster.v1.Peer/VerifyStore"
 	Peer_GetDigestSamples_FullMethodName   = "/bulkmover.cluster.v1.Peer/GetDigestSamples"
@@ -182,6 +185,10 @@ type PeerClient interface {
 	GetNodeStatus(ctx context.Context, in *bulkmoverpb.Empty, opts ...grpc.CallOption) (*bulkmoverpb.NodeStatus, error)
 	// DescribePartitions (leader) is a linearizable read of the summaries of owned partitions.
 	DescribePartitions(ctx context.Context, in *clusterpb.DescribePartitionsRequest, opts ...grpc.CallOption) (*bulkmoverpb.ListPartitionsResponse, error)
+	// SampleKeys watches the requests that this node serves for one range, for a second.
+	SampleKeys(ctx context.Context, in *messagepb.SampleKeysRequest, opts ...grpc.CallOption) (*messagepb.KeySample, error)
+	// FindMiddleKey (leader) returns a key at which a split halves the bytes of a range.
+	FindMiddleKey(ctx context.Context, in *messagepb.SampleKeysRequest, opts ...grpc.CallOption) (*messagepb.SplitPlan, error)
 	// GetOutgoingMove reads the catalog of any source replica.
 	GetOutgoingMove(ctx context.Context, in *clusterpb.GetOutgoingMoveRequest, opts ...grpc.CallOption) (*clusterpb.GetOutgoingMoveResponse, error)
 	// VerifyStore rescans the snapshot that a VerifyPartition command left on this replica.
@@ -339,6 +346,26 @@ func (c *peerClient) DescribePartitions(ctx context.Context, in *clusterpb.Descr
 	return out, nil
 }
 
+func (c *peerClient) SampleKeys(ctx context.Context, in *messagepb.SampleKeysRequest, opts ...grpc.CallOption) (*messagepb.KeySample, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(messagepb.KeySample)
+	err := c.cc.Invoke(ctx, Peer_SampleKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) FindMiddleKey(ctx context.Context, in *messagepb.SampleKeysRequest, opts ...grpc.CallOption) (*messagepb.SplitPlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(messagepb.SplitPlan)
+	err := c.cc.Invoke(ctx, Peer_FindMiddleKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) GetOutgoingMove(ctx context.Context, in *clusterpb.GetOutgoingMoveRequest, opts ...grpc.CallOption) (*clusterpb.GetOutgoingMoveResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(clusterpb.GetOutgoingMoveResponse)
@@ -482,6 +509,10 @@ type PeerServer interface {
 	GetNodeStatus(context.Context, *bulkmoverpb.Empty) (*bulkmoverpb.NodeStatus, error)
 	// DescribePartitions (leader) is a linearizable read of the summaries of owned partitions.
 	DescribePartitions(context.Context, *clusterpb.DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error)
+	// SampleKeys watches the requests that this node serves for one range, for a second.
+	SampleKeys(context.Context, *messagepb.SampleKeysRequest) (*messagepb.KeySample, error)
+	// FindMiddleKey (leader) returns a key at which a split halves the bytes of a range.
+	FindMiddleKey(context.Context, *messagepb.SampleKeysRequest) (*messagepb.SplitPlan, error)
 	// GetOutgoingMove reads the catalog of any source replica.
 	GetOutgoingMove(context.Context, *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error)
 	// VerifyStore rescans the snapshot that a VerifyPartition command left on this replica.
@@ -547,6 +578,12 @@ func (UnimplementedPeerServer) GetNodeStatus(context.Context, *bulkmoverpb.Empty
 }
 func (UnimplementedPeerServer) DescribePartitions(context.Context, *clusterpb.DescribePartitionsRequest) (*bulkmoverpb.ListPartitionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribePartitions not implemented")
+}
+func (UnimplementedPeerServer) SampleKeys(context.Context, *messagepb.SampleKeysRequest) (*messagepb.KeySample, error) {
+	return nil, status.Error(codes.Unimplemented, "method SampleKeys not implemented")
+}
+func (UnimplementedPeerServer) FindMiddleKey(context.Context, *messagepb.SampleKeysRequest) (*messagepb.SplitPlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindMiddleKey not implemented")
 }
 func (UnimplementedPeerServer) GetOutgoingMove(context.Context, *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOutgoingMove not implemented")
@@ -830,6 +867,42 @@ func _Peer_DescribePartitions_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_SampleKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.SampleKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).SampleKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_SampleKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).SampleKeys(ctx, req.(*messagepb.SampleKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_FindMiddleKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.SampleKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).FindMiddleKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_FindMiddleKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).FindMiddleKey(ctx, req.(*messagepb.SampleKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_GetOutgoingMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(clusterpb.GetOutgoingMoveRequest)
 	if err := dec(in); err != nil {
@@ -1036,6 +1109,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DescribePartitions",
 			Handler:    _Peer_DescribePartitions_Handler,
+		},
+		{
+			MethodName: "SampleKeys",
+			Handler:    _Peer_SampleKeys_Handler,
+		},
+		{
+			MethodName: "FindMiddleKey",
+			Handler:    _Peer_FindMiddleKey_Handler,
 		},
 		{
 			MethodName: "GetOutgoingMove",

@@ -598,8 +598,16 @@ type DirectoryEntry struct {
 	IsRestoreCommitted bool `protobuf:"varint,371,opt,name=is_restore_committed,json=isRestoreCommitted,proto3" json:"is_restore_committed,omitempty"`
 	// The start of the partition's latest backup; 0 if there was none. Only the first range's entry has it.
 	LastBackupUnixMs int64 `protobuf:"varint,372,opt,name=last_backup_unix_ms,json=lastBackupUnixMs,proto3" json:"last_backup_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent unless the partition is split. name is then that of the range. The bounds of a partition's entries are
+	// disjoint, except that an entry in STATE_CREATING is an unfinished split, and lies within another one.
+	Bounds       *messagepb.RangeBounds  `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	AtomicPrefix *messagepb.AtomicPrefix `protobuf:"bytes,341,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
+	// The ID of the SetAtomicPrefix that the group may not have applied yet; 0 if none.
+	PendingPrefixId uint64 `protobuf:"varint,342,opt,name=pending_prefix_id,json=pendingPrefixId,proto3" json:"pending_prefix_id,omitempty"`
+	// For a range other than the lowest: the ID of its partition's creation. operation_id is that of its split.
+	PartitionCreationId uint64 `protobuf:"varint,343,opt,name=partition_creation_id,json=partitionCreationId,proto3" json:"partition_creation_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DirectoryEntry) Reset() {
@@ -705,6 +713,34 @@ func (x *DirectoryEntry) GetIsRestoreCommitted() bool {
 func (x *DirectoryEntry) GetLastBackupUnixMs() int64 {
 	if x != nil {
 		return x.LastBackupUnixMs
+	}
+	return 0
+}
+
+func (x *DirectoryEntry) GetBounds() *messagepb.RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *DirectoryEntry) GetAtomicPrefix() *messagepb.AtomicPrefix {
+	if x != nil {
+		return x.AtomicPrefix
+	}
+	return nil
+}
+
+func (x *DirectoryEntry) GetPendingPrefixId() uint64 {
+	if x != nil {
+		return x.PendingPrefixId
+	}
+	return 0
+}
+
+func (x *DirectoryEntry) GetPartitionCreationId() uint64 {
+	if x != nil {
+		return x.PartitionCreationId
 	}
 	return 0
 }
@@ -891,7 +927,7 @@ var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x1eclusterpb/group_progress.proto\"\xd0\x04\n" +
+	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x18bulkmoverpb/ranges.proto\x1a\x1eclusterpb/group_progress.proto\"\xd0\x04\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\alast_id\x18\x02 \x01(\x04H\x00R\x06lastId\x129\n" +
@@ -930,7 +966,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x0ereserved_names\x18\v \x03(\tR\rreservedNames\x12.\n" +
 	"\x13has_checked_entries\x18\f \x01(\bR\x11hasCheckedEntriesB\n" +
 	"\n" +
-	"\b_last_id\"\xaf\x04\n" +
+	"\b_last_id\"\x87\x06\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -942,7 +978,11 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x13served_operation_id\x18\b \x01(\x04R\x11servedOperationId\x12F\n" +
 	"\x0frestore_content\x18\xf2\x02 \x01(\v2\x1c.bulkmover.v1.RestoreContentR\x0erestoreContent\x121\n" +
 	"\x14is_restore_committed\x18\xf3\x02 \x01(\bR\x12isRestoreCommitted\x12.\n" +
-	"\x13last_backup_unix_ms\x18\xf4\x02 \x01(\x03R\x10lastBackupUnixMs\"A\n" +
+	"\x13last_backup_unix_ms\x18\xf4\x02 \x01(\x03R\x10lastBackupUnixMs\x122\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
+	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x12+\n" +
+	"\x11pending_prefix_id\x18\xd6\x02 \x01(\x04R\x0fpendingPrefixId\x123\n" +
+	"\x15partition_creation_id\x18\xd7\x02 \x01(\x04R\x13partitionCreationId\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +
@@ -994,7 +1034,9 @@ var file_clusterpb_control_proto_goTypes = []any{
 	(*messagepb.OperationOrigin)(nil), // 10: bulkmover.v1.OperationOrigin
 	(*messagepb.NodeAddress)(nil),     // 11: bulkmover.v1.NodeAddress
 	(*messagepb.RestoreContent)(nil),  // 12: bulkmover.v1.RestoreContent
-	(*messagepb.Move)(nil),            // 13: bulkmover.v1.Move
+	(*messagepb.RangeBounds)(nil),     // 13: bulkmover.v1.RangeBounds
+	(*messagepb.AtomicPrefix)(nil),    // 14: bulkmover.v1.AtomicPrefix
+	(*messagepb.Move)(nil),            // 15: bulkmover.v1.Move
 }
 var file_clusterpb_control_proto_depIdxs = []int32{
 	5,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
@@ -1009,14 +1051,16 @@ var file_clusterpb_control_proto_depIdxs = []int32{
 	11, // 9: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
 	0,  // 10: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
 	12, // 11: bulkmover.cluster.v1.DirectoryEntry.restore_content:type_name -> bulkmover.v1.RestoreContent
-	13, // 12: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
-	8,  // 13: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
-	8,  // 14: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 12: bulkmover.cluster.v1.DirectoryEntry.bounds:type_name -> bulkmover.v1.RangeBounds
+	14, // 13: bulkmover.cluster.v1.DirectoryEntry.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	15, // 14: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
+	8,  // 15: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
+	8,  // 16: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_control_proto_init() }

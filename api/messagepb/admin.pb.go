@@ -2016,7 +2016,12 @@ type Verification struct {
 	Digest   string                  `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Replicas []*Verification_Replica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// True only if every replica was checked and each rescan equals digest.
-	Consistent    bool `protobuf:"varint,5,opt,name=consistent,proto3" json:"consistent,omitempty"`
+	Consistent bool `protobuf:"varint,5,opt,name=consistent,proto3" json:"consistent,omitempty"`
+	// For a split partition: each range's result, at its own version. replicas then has those of all ranges, and version
+	// and digest are sums.
+	Ranges []*Verification `protobuf:"bytes,340,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Set in an element of ranges.
+	Bounds        *RangeBounds `protobuf:"bytes,341,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2084,6 +2089,20 @@ func (x *Verification) GetConsistent() bool {
 		return x.Consistent
 	}
 	return false
+}
+
+func (x *Verification) GetRanges() []*Verification {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Verification) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 // MoveOptions are the settings that an operator can change while a move runs.
@@ -2589,8 +2608,10 @@ type StartMoveRequest struct {
 	ExpectedEpoch uint64 `protobuf:"varint,9,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	// From GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for StartRangeMove. An empty key selects the lowest range.
+	RangeKey      []byte `protobuf:"bytes,340,opt,name=range_key,json=rangeKey,proto3" json:"range_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartMoveRequest) Reset() {
@@ -2691,6 +2712,13 @@ func (x *StartMoveRequest) GetSequenceNumber() uint64 {
 		return x.SequenceNumber
 	}
 	return 0
+}
+
+func (x *StartMoveRequest) GetRangeKey() []byte {
+	if x != nil {
+		return x.RangeKey
+	}
+	return nil
 }
 
 type MoveRequest struct {
@@ -4384,7 +4412,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16ListPartitionsResponse\x127\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x17.bulkmover.v1.PartitionR\n" +
-	"partitions\"\xa3\x02\n" +
+	"partitions\"\x8c\x03\n" +
 	"\fVerification\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -4392,7 +4420,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\".bulkmover.v1.Verification.ReplicaR\breplicas\x12\x1e\n" +
 	"\n" +
 	"consistent\x18\x05 \x01(\bR\n" +
-	"consistent\x1am\n" +
+	"consistent\x123\n" +
+	"\x06ranges\x18\xd4\x02 \x03(\v2\x1a.bulkmover.v1.VerificationR\x06ranges\x122\n" +
+	"\x06bounds\x18\xd5\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x1am\n" +
 	"\aReplica\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x1b\n" +
@@ -4456,7 +4486,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x18written_bytes_per_second\x18\x1a \x01(\x01R\x15writtenBytesPerSecond\x12>\n" +
 	"\x1bprojected_destination_cores\x18\x14 \x01(\x01R\x19projectedDestinationCores\x124\n" +
 	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\x122\n" +
-	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xaa\x03\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xc8\x03\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
@@ -4468,7 +4498,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x14expected_creation_id\x18\a \x01(\x04R\x12expectedCreationId\x122\n" +
 	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\x12%\n" +
 	"\x0eexpected_epoch\x18\t \x01(\x04R\rexpectedEpoch\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x1d\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\x12\x1c\n" +
+	"\trange_key\x18\xd4\x02 \x01(\fR\brangeKey\"\x1d\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\":\n" +
 	"\x10ListMovesRequest\x12&\n" +
@@ -4576,10 +4607,12 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x12MOVE_STATE_CUTOVER\x10\x05\x12\x15\n" +
 	"\x11MOVE_STATE_PAUSED\x10\x06\x12\x18\n" +
 	"\x14MOVE_STATE_COMPLETED\x10\a\x12\x16\n" +
-	"\x12MOVE_STATE_ABORTED\x10\b2\x84\x01\n" +
+	"\x12MOVE_STATE_ABORTED\x10\b2\xd1\x01\n" +
 	"\tDirectory\x12:\n" +
-	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12;\n" +
-	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xe6\x0e\n" +
+	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12K\n" +
+	"\n" +
+	"ListRanges\x12\x1b.bulkmover.v1.LookupRequest\x1a .bulkmover.v1.ListRangesResponse\x12;\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xdc\x11\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12Q\n" +
 	"\x11GetSequenceNumber\x12\x13.bulkmover.v1.Empty\x1a'.bulkmover.v1.GetSequenceNumberResponse\x12^\n" +
@@ -4589,11 +4622,17 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0eListPartitions\x12#.bulkmover.v1.ListPartitionsRequest\x1a$.bulkmover.v1.ListPartitionsResponse\x12D\n" +
 	"\rDropPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x13.bulkmover.v1.Empty\x12D\n" +
 	"\vDiscardCopy\x12 .bulkmover.v1.DiscardCopyRequest\x1a\x13.bulkmover.v1.Empty\x12M\n" +
-	"\x0fVerifyPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x1a.bulkmover.v1.Verification\x12H\n" +
+	"\x0fVerifyPartition\x12\x1e.bulkmover.v1.PartitionRequest\x1a\x1a.bulkmover.v1.Verification\x12P\n" +
+	"\x0fSetAtomicPrefix\x12$.bulkmover.v1.SetAtomicPrefixRequest\x1a\x17.bulkmover.v1.Partition\x12F\n" +
+	"\n" +
+	"SampleKeys\x12\x1f.bulkmover.v1.SampleKeysRequest\x1a\x17.bulkmover.v1.KeySample\x12D\n" +
+	"\tPlanSplit\x12\x1e.bulkmover.v1.PlanSplitRequest\x1a\x17.bulkmover.v1.SplitPlan\x12N\n" +
+	"\x0eSplitPartition\x12#.bulkmover.v1.SplitPartitionRequest\x1a\x17.bulkmover.v1.Partition\x12H\n" +
 	"\fBeginRestore\x12!.bulkmover.v1.BeginRestoreRequest\x1a\x15.bulkmover.v1.Restore\x12J\n" +
 	"\rUpdateRestore\x12\".bulkmover.v1.UpdateRestoreRequest\x1a\x15.bulkmover.v1.Restore\x12F\n" +
 	"\fRecordBackup\x12!.bulkmover.v1.RecordBackupRequest\x1a\x13.bulkmover.v1.Empty\x12?\n" +
-	"\tStartMove\x12\x1e.bulkmover.v1.StartMoveRequest\x1a\x12.bulkmover.v1.Move\x128\n" +
+	"\tStartMove\x12\x1e.bulkmover.v1.StartMoveRequest\x1a\x12.bulkmover.v1.Move\x12D\n" +
+	"\x0eStartRangeMove\x12\x1e.bulkmover.v1.StartMoveRequest\x1a\x12.bulkmover.v1.Move\x128\n" +
 	"\aGetMove\x12\x19.bulkmover.v1.MoveRequest\x1a\x12.bulkmover.v1.Move\x12L\n" +
 	"\tListMoves\x12\x1e.bulkmover.v1.ListMovesRequest\x1a\x1f.bulkmover.v1.ListMovesResponse\x12A\n" +
 	"\n" +
@@ -4682,7 +4721,14 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*MoveProgress_Replica)(nil),          // 54: bulkmover.v1.MoveProgress.Replica
 	(*RangeBounds)(nil),                   // 55: bulkmover.v1.RangeBounds
 	(*AtomicPrefix)(nil),                  // 56: bulkmover.v1.AtomicPrefix
-	(*Route)(nil),                         // 57: bulkmover.v1.Route
+	(*SetAtomicPrefixRequest)(nil),        // 57: bulkmover.v1.SetAtomicPrefixRequest
+	(*SampleKeysRequest)(nil),             // 58: bulkmover.v1.SampleKeysRequest
+	(*PlanSplitRequest)(nil),              // 59: bulkmover.v1.PlanSplitRequest
+	(*SplitPartitionRequest)(nil),         // 60: bulkmover.v1.SplitPartitionRequest
+	(*Route)(nil),                         // 61: bulkmover.v1.Route
+	(*ListRangesResponse)(nil),            // 62: bulkmover.v1.ListRangesResponse
+	(*KeySample)(nil),                     // 63: bulkmover.v1.KeySample
+	(*SplitPlan)(nil),                     // 64: bulkmover.v1.SplitPlan
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	11, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -4707,82 +4753,96 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	18, // 19: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
 	18, // 20: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
 	53, // 21: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	0,  // 22: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	54, // 23: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	24, // 24: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	25, // 25: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	55, // 26: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
-	24, // 27: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	26, // 28: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	32, // 29: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	32, // 30: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	56, // 31: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	43, // 32: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
-	1,  // 33: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
-	32, // 34: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
-	50, // 35: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	55, // 36: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
-	52, // 37: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	32, // 38: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	4,  // 39: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	2,  // 40: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	5,  // 41: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	2,  // 42: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	8,  // 43: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	19, // 44: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	20, // 45: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	21, // 46: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	20, // 47: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	34, // 48: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	20, // 49: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	44, // 50: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
-	45, // 51: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
-	47, // 52: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
-	27, // 53: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	28, // 54: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	29, // 55: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	31, // 56: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	28, // 57: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	33, // 58: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	35, // 59: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	38, // 60: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	36, // 61: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	37, // 62: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	39, // 63: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	40, // 64: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	41, // 65: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	57, // 66: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	57, // 67: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	6,  // 68: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	3,  // 69: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	9,  // 70: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	18, // 71: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	18, // 72: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	22, // 73: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	2,  // 74: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	2,  // 75: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	23, // 76: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	46, // 77: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
-	46, // 78: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
-	2,  // 79: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
-	26, // 80: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	26, // 81: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	30, // 82: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	26, // 83: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	26, // 84: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	11, // 85: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	11, // 86: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	2,  // 87: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	11, // 88: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	11, // 89: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	11, // 90: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	11, // 91: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	11, // 92: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	66, // [66:93] is the sub-list for method output_type
-	39, // [39:66] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 22: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
+	55, // 23: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
+	0,  // 24: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	54, // 25: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	24, // 26: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	25, // 27: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	55, // 28: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
+	24, // 29: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	26, // 30: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	32, // 31: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	32, // 32: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	56, // 33: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	43, // 34: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
+	1,  // 35: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
+	32, // 36: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
+	50, // 37: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	55, // 38: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
+	52, // 39: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	32, // 40: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	4,  // 41: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	4,  // 42: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
+	2,  // 43: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	5,  // 44: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	2,  // 45: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	8,  // 46: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	19, // 47: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	20, // 48: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	21, // 49: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	20, // 50: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	34, // 51: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	20, // 52: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	57, // 53: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
+	58, // 54: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
+	59, // 55: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
+	60, // 56: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
+	44, // 57: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
+	45, // 58: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
+	47, // 59: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
+	27, // 60: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	27, // 61: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
+	28, // 62: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	29, // 63: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	31, // 64: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	28, // 65: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	33, // 66: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	35, // 67: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	38, // 68: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	36, // 69: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	37, // 70: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	39, // 71: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	40, // 72: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	41, // 73: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	61, // 74: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	62, // 75: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
+	61, // 76: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	6,  // 77: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	3,  // 78: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	9,  // 79: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	18, // 80: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	18, // 81: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	22, // 82: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	2,  // 83: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	2,  // 84: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	23, // 85: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	18, // 86: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
+	63, // 87: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
+	64, // 88: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
+	18, // 89: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
+	46, // 90: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
+	46, // 91: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
+	2,  // 92: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
+	26, // 93: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	26, // 94: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
+	26, // 95: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	30, // 96: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	26, // 97: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	26, // 98: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	11, // 99: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	11, // 100: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	2,  // 101: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	11, // 102: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	11, // 103: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	11, // 104: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	11, // 105: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	11, // 106: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	74, // [74:107] is the sub-list for method output_type
+	41, // [41:74] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }

@@ -2024,7 +2024,9 @@ type Route struct {
 	// The partition's epoch at this group; 0 if the route does not concern a partition.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The ID of the node at each of addresses; empty if unknown.
-	NodeIds       []uint64 `protobuf:"varint,5,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	NodeIds []uint64 `protobuf:"varint,5,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// In the Lookup of a split partition or of one of its ranges: the partition's number of ranges.
+	RangeCount    uint32 `protobuf:"varint,340,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2092,6 +2094,13 @@ func (x *Route) GetNodeIds() []uint64 {
 		return x.NodeIds
 	}
 	return nil
+}
+
+func (x *Route) GetRangeCount() uint32 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
 }
 
 type CallBatch_Call struct {
@@ -2396,13 +2405,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x11REASON_OVERLOADED\x10\x06\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\a\x12\x15\n" +
 	"\x11REASON_WRONG_NODE\x10\b\x12\x19\n" +
-	"\x15REASON_STALE_WRITE_ID\x10\t\"\x93\x01\n" +
+	"\x15REASON_STALE_WRITE_ID\x10\t\"\xb5\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds2\x95\t\n" +
+	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds\x12 \n" +
+	"\vrange_count\x18\xd4\x02 \x01(\rR\n" +
+	"rangeCount2\x95\t\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +

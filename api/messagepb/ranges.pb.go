@@ -21,6 +21,54 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PlanSplitRequest_Metric int32
+
+const (
+	// Halves the requests of the range that has the most.
+	PlanSplitRequest_METRIC_LOAD PlanSplitRequest_Metric = 0
+	// Halves the bytes of the largest range.
+	PlanSplitRequest_METRIC_SIZE PlanSplitRequest_Metric = 1
+)
+
+// Enum value maps for PlanSplitRequest_Metric.
+var (
+	PlanSplitRequest_Metric_name = map[int32]string{
+		0: "METRIC_LOAD",
+		1: "METRIC_SIZE",
+	}
+	PlanSplitRequest_Metric_value = map[string]int32{
+		"METRIC_LOAD": 0,
+		"METRIC_SIZE": 1,
+	}
+)
+
+func (x PlanSplitRequest_Metric) Enum() *PlanSplitRequest_Metric {
+	p := new(PlanSplitRequest_Metric)
+	*p = x
+	return p
+}
+
+func (x PlanSplitRequest_Metric) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PlanSplitRequest_Metric) Descriptor() protoreflect.EnumDescriptor {
+	return file_bulkmoverpb_ranges_proto_enumTypes[0].Descriptor()
+}
+
+func (PlanSplitRequest_Metric) Type() protoreflect.EnumType {
+	return &file_bulkmoverpb_ranges_proto_enumTypes[0]
+}
+
+func (x PlanSplitRequest_Metric) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PlanSplitRequest_Metric.Descriptor instead.
+func (PlanSplitRequest_Metric) EnumDescriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{7, 0}
+}
+
 // RangeBounds is the keys [start_key, end_key) of one range of a partition. An empty field is no bound.
 type RangeBounds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -130,6 +178,441 @@ func (x *AtomicPrefix) GetDelimiter() []byte {
 	return nil
 }
 
+type ListRangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order. They are disjoint, and cover all keys.
+	Ranges        []*RangeBounds `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRangesResponse) Reset() {
+	*x = ListRangesResponse{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRangesResponse) ProtoMessage() {}
+
+func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
+func (*ListRangesResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListRangesResponse) GetRanges() []*RangeBounds {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type SetAtomicPrefixRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	AtomicPrefix *AtomicPrefix          `protobuf:"bytes,2,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SetAtomicPrefixRequest) Reset() {
+	*x = SetAtomicPrefixRequest{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAtomicPrefixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAtomicPrefixRequest) ProtoMessage() {}
+
+func (x *SetAtomicPrefixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAtomicPrefixRequest.ProtoReflect.Descriptor instead.
+func (*SetAtomicPrefixRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetAtomicPrefixRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetAtomicPrefixRequest) GetAtomicPrefix() *AtomicPrefix {
+	if x != nil {
+		return x.AtomicPrefix
+	}
+	return nil
+}
+
+func (x *SetAtomicPrefixRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
+type SplitPartitionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The first key of the upper part: a whole atomic prefix or less, of at most 1 KiB.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SplitPartitionRequest) Reset() {
+	*x = SplitPartitionRequest{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPartitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPartitionRequest) ProtoMessage() {}
+
+func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
+func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SplitPartitionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SplitPartitionRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SplitPartitionRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
+type SampleKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of a range, which for the lowest one is that of its partition.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleKeysRequest) Reset() {
+	*x = SampleKeysRequest{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleKeysRequest) ProtoMessage() {}
+
+func (x *SampleKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleKeysRequest.ProtoReflect.Descriptor instead.
+func (*SampleKeysRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SampleKeysRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// KeySample estimates how the requests of a range are distributed. A scan counts for its first key, and a request with
+// several keys for a random one.
+type KeySample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order.
+	Keys []*KeySample_Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The number of requests from which keys was computed.
+	SampledRequestCount uint64        `protobuf:"varint,2,opt,name=sampled_request_count,json=sampledRequestCount,proto3" json:"sampled_request_count,omitempty"`
+	AtomicPrefix        *AtomicPrefix `protobuf:"bytes,3,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *KeySample) Reset() {
+	*x = KeySample{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySample) ProtoMessage() {}
+
+func (x *KeySample) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySample.ProtoReflect.Descriptor instead.
+func (*KeySample) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeySample) GetKeys() []*KeySample_Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *KeySample) GetSampledRequestCount() uint64 {
+	if x != nil {
+		return x.SampledRequestCount
+	}
+	return 0
+}
+
+func (x *KeySample) GetAtomicPrefix() *AtomicPrefix {
+	if x != nil {
+		return x.AtomicPrefix
+	}
+	return nil
+}
+
+type PlanSplitRequest struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Name          string                  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Metric        PlanSplitRequest_Metric `protobuf:"varint,2,opt,name=metric,proto3,enum=bulkmover.v1.PlanSplitRequest_Metric" json:"metric,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanSplitRequest) Reset() {
+	*x = PlanSplitRequest{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanSplitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanSplitRequest) ProtoMessage() {}
+
+func (x *PlanSplitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanSplitRequest.ProtoReflect.Descriptor instead.
+func (*PlanSplitRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PlanSplitRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PlanSplitRequest) GetMetric() PlanSplitRequest_Metric {
+	if x != nil {
+		return x.Metric
+	}
+	return PlanSplitRequest_METRIC_LOAD
+}
+
+type SplitPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// For METRIC_LOAD: the fraction of the range's requests that are for key or a higher one.
+	UpperShare    float64 `protobuf:"fixed64,2,opt,name=upper_share,json=upperShare,proto3" json:"upper_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitPlan) Reset() {
+	*x = SplitPlan{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPlan) ProtoMessage() {}
+
+func (x *SplitPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPlan.ProtoReflect.Descriptor instead.
+func (*SplitPlan) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SplitPlan) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SplitPlan) GetUpperShare() float64 {
+	if x != nil {
+		return x.UpperShare
+	}
+	return 0
+}
+
+type KeySample_Key struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Cut to 1 KiB.
+	Key               []byte  `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	RequestsPerSecond float64 `protobuf:"fixed64,2,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *KeySample_Key) Reset() {
+	*x = KeySample_Key{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySample_Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySample_Key) ProtoMessage() {}
+
+func (x *KeySample_Key) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySample_Key.ProtoReflect.Descriptor instead.
+func (*KeySample_Key) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *KeySample_Key) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeySample_Key) GetRequestsPerSecond() float64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
 var File_bulkmoverpb_ranges_proto protoreflect.FileDescriptor
 
 const file_bulkmoverpb_ranges_proto_rawDesc = "" +
@@ -140,7 +623,36 @@ const file_bulkmoverpb_ranges_proto_rawDesc = "" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\"D\n" +
 	"\fAtomicPrefix\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x1c\n" +
-	"\tdelimiter\x18\x02 \x01(\fR\tdelimiterB5Z3github.com/porchester-graph/bulkmover/api/messagepbb\x06proto3"
+	"\tdelimiter\x18\x02 \x01(\fR\tdelimiter\"G\n" +
+	"\x12ListRangesResponse\x121\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x19.bulkmover.v1.RangeBoundsR\x06ranges\"\x96\x01\n" +
+	"\x16SetAtomicPrefixRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12?\n" +
+	"\ratomic_prefix\x18\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"f\n" +
+	"\x15SplitPartitionRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"'\n" +
+	"\x11SampleKeysRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xfa\x01\n" +
+	"\tKeySample\x12/\n" +
+	"\x04keys\x18\x01 \x03(\v2\x1b.bulkmover.v1.KeySample.KeyR\x04keys\x122\n" +
+	"\x15sampled_request_count\x18\x02 \x01(\x04R\x13sampledRequestCount\x12?\n" +
+	"\ratomic_prefix\x18\x03 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x1aG\n" +
+	"\x03Key\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12.\n" +
+	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\"\x91\x01\n" +
+	"\x10PlanSplitRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
+	"\x06metric\x18\x02 \x01(\x0e2%.bulkmover.v1.PlanSplitRequest.MetricR\x06metric\"*\n" +
+	"\x06Metric\x12\x0f\n" +
+	"\vMETRIC_LOAD\x10\x00\x12\x0f\n" +
+	"\vMETRIC_SIZE\x10\x01\">\n" +
+	"\tSplitPlan\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
+	"\vupper_share\x18\x02 \x01(\x01R\n" +
+	"upperShareB5Z3github.com/porchester-graph/bulkmover/api/messagepbb\x06proto3"
 
 var (
 	file_bulkmoverpb_ranges_proto_rawDescOnce sync.Once
@@ -154,17 +666,32 @@ func file_bulkmoverpb_ranges_proto_rawDescGZIP() []byte {
 	return file_bulkmoverpb_ranges_proto_rawDescData
 }
 
-var file_bulkmoverpb_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_bulkmoverpb_ranges_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_bulkmoverpb_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_bulkmoverpb_ranges_proto_goTypes = []any{
-	(*RangeBounds)(nil),  // 0: bulkmover.v1.RangeBounds
-	(*AtomicPrefix)(nil), // 1: bulkmover.v1.AtomicPrefix
+	(PlanSplitRequest_Metric)(0),   // 0: bulkmover.v1.PlanSplitRequest.Metric
+	(*RangeBounds)(nil),            // 1: bulkmover.v1.RangeBounds
+	(*AtomicPrefix)(nil),           // 2: bulkmover.v1.AtomicPrefix
+	(*ListRangesResponse)(nil),     // 3: bulkmover.v1.ListRangesResponse
+	(*SetAtomicPrefixRequest)(nil), // 4: bulkmover.v1.SetAtomicPrefixRequest
+	(*SplitPartitionRequest)(nil),  // 5: bulkmover.v1.SplitPartitionRequest
+	(*SampleKeysRequest)(nil),      // 6: bulkmover.v1.SampleKeysRequest
+	(*KeySample)(nil),              // 7: bulkmover.v1.KeySample
+	(*PlanSplitRequest)(nil),       // 8: bulkmover.v1.PlanSplitRequest
+	(*SplitPlan)(nil),              // 9: bulkmover.v1.SplitPlan
+	(*KeySample_Key)(nil),          // 10: bulkmover.v1.KeySample.Key
 }
 var file_bulkmoverpb_ranges_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1,  // 0: bulkmover.v1.ListRangesResponse.ranges:type_name -> bulkmover.v1.RangeBounds
+	2,  // 1: bulkmover.v1.SetAtomicPrefixRequest.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	10, // 2: bulkmover.v1.KeySample.keys:type_name -> bulkmover.v1.KeySample.Key
+	2,  // 3: bulkmover.v1.KeySample.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	0,  // 4: bulkmover.v1.PlanSplitRequest.metric:type_name -> bulkmover.v1.PlanSplitRequest.Metric
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_ranges_proto_init() }
@@ -177,13 +704,14 @@ func file_bulkmoverpb_ranges_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_ranges_proto_rawDesc), len(file_bulkmoverpb_ranges_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_bulkmoverpb_ranges_proto_goTypes,
 		DependencyIndexes: file_bulkmoverpb_ranges_proto_depIdxs,
+		EnumInfos:         file_bulkmoverpb_ranges_proto_enumTypes,
 		MessageInfos:      file_bulkmoverpb_ranges_proto_msgTypes,
 	}.Build()
 	File_bulkmoverpb_ranges_proto = out.File

@@ -1,0 +1,211 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+)
+
+// A range has its own name, and the client routes it as it does a partition. Its start never changes, and its owner
+// refuses every key outside its bounds. A stale rangeTable can therefore cause a refusal, but never a wrong answer.
+
+// keyRange is one range of a partition. It ends where the next one starts.
+type keyRange struct {
+	startKey []byte
+	name     string
+}
+
+// rangeTable has the known ranges of one partition except the lowest, in key order. It is immutable.
+type rangeTable []keyRange
+
+// ListRanges returns the bounds of the ranges of partition, in key order. The latest splits can be missing.
+func (c *Client) ListRanges(ctx context.Context, partition string) ([]*bulkmoverpb.RangeBounds, error) {
+	directory, request := bulkmoverpb.NewDirectoryClient(c), &bulkmoverpb.LookupRequest{Partition: partition}
+	response, err := directory.ListRanges(ctx, request)
+	if status.Code(err) == codes.Unimplemented { // That release splits no partition.
+		_, err = directory.Lookup(ctx, request)
+		response = &bulkmoverpb.ListRangesResponse{Ranges: []*bulkmoverpb.RangeBounds{{}}}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response.Ranges, nil
+}
+
+func (c *Client) getRangeTable(partition string) rangeTable {
+	if table, isSplit := c.rangeTables.Load(partition); isSplit {
+		return table.(rangeTable)
+	}
+	return nil
+}
+
+// findRange returns the known range of partition that holds key.
+func (t rangeTable) findRange(partition string, key []byte) keyRange {
+	index := sort.Search(len(t), func(index int) bool { return bytes.Compare(t[index].startKey, key) > 0 })
+	if index == 0 {
+		return keyRange{name: partition}
+	}
+	return t[index-1]
+}
+
+// addBoundaries records that a range of partition starts at each of startKeys.
+func (c *Client) addBoundaries(partition string, startKeys ...[]byte) {
+	c.rangeMutex.Lock()
+	defer c.rangeMutex.Unlock()
+	table := c.getRangeTable(partition)
+	var added rangeTable
+	for _, key := range startKeys {
+		if !bytes.Equal(table.findRange(partition, key).startKey, key) {
+			added = append(added, keyRange{key, messagepb.FormatRangeName(partition, key)})
+		}
+	}
+	if len(added) > 0 {
+		added = append(added, table...)
+		slices.SortFunc(added, func(a, b keyRange) int { return bytes.Compare(a.startKey, b.startKey) })
+		c.rangeTables.Store(partition, added)
+	}
+}
+
+// forgetRanges handles the directory's answer that name does not exist. Its partition has then been dropped.
+func (c *Client) forgetRanges(name string) {
+	c.rangeMutex.Lock()
+	defer c.rangeMutex.Unlock()
+	c.rangeTables.Delete(messagepb.GetPartitionName(name))
+}
+
+// refreshRanges lists the ranges of the partition of name, if the directory has more than the client knows. Otherwise
+// a call would reach its range only through the owners of the lower ones.
+func (c *Client) refreshRanges(ctx context.Context, name string, rangeCount uint32) {
+	partition := messagepb.GetPartitionName(name)
+	if int(rangeCount) <= len(c.getRangeTable(partition))+1 {
+		return
+	}
+	response := &bulkmoverpb.ListRangesResponse{}
+	list := call{
+		client: c, method: bulkmoverpb.Directory_ListRanges_FullMethodName, kind: kindRead,
+		request: &bulkmoverpb.LookupRequest{Partition: partition}, response: response,
+		retryTimeout: directoryTimeout, startedAt: time.Now(),
+	}
+	if list.run(ctx) == nil {
+		var startKeys [][]byte
+		for _, bounds := range response.Ranges {
+			startKeys = append(startKeys, bounds.StartKey)
+		}
+		c.addBoundaries(partition, startKeys...)
+	}
+}
+
+// getRoutingKey returns the key whose range serves request.
+func getRoutingKey(request any) (key []byte, hasKey bool) {
+	switch request := request.(type) {
+	case interface{ GetKey() []byte }:
+		return request.GetKey(), true
+	case interface {
+		GetMutations() []*bulkmoverpb.Mutation
+	}:
+		return request.GetMutations()[0].Key, true
+	case *bulkmoverpb.ScanRequest:
+		return getScanStart(request), true
+	}
+	return nil, false
+}
+
+func getScanStart(request *bulkmoverpb.ScanRequest) []byte {
+	if bytes.Compare(request.GetPrefix(), request.GetStartKey()) > 0 {
+		return request.Prefix
+	}
+	return request.GetStartKey()
+}
+
+// routeByKey makes a call of a partition go to the range that holds key. A call that names a range stays as it is.
+func (c *call) routeByKey(key []byte) {
+	if !messagepb.IsRangeName(c.partition) {
+		c.routedPartition, c.routingKey = c.partition, key
+	}
+}
+
+// selectRange addresses the call to the range that is known to hold its key, and reports whether that has changed.
+func (c *call) selectRange() bool {
+	if c.routedPartition == "" {
+		return false
+	}
+	selected := c.client.getRangeTable(c.routedPartition).findRange(c.routedPartition, c.routingKey)
+	if selected.name == c.partition {
+		return false
+	}
+	if bytes.Compare(selected.startKey, c.rangeStartKey) > 0 {
+		c.visited = c.visited[:0]
+	} else if c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+		// That answer was about the range. The partition can have been created again.
+		c.last = newUnsentOutcome("the ranges of partition %q have changed", c.routedPartition)
+	}
+	c.partition, c.rangeStartKey, c.route, c.next = selected.name, selected.startKey, nil, nil
+	c.request = copyWithPartition(c.request.(proto.Message), selected.name)
+	return true
+}
+
+// copyWithPartition returns a shallow copy of request that addresses the range with name.
+func copyWithPartition[Request proto.Message](request Request, name string) Request {
+	copied := request.ProtoReflect().New()
+	request.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.Set(field, value)
+		return true
+	})
+	copied.Set(copied.Descriptor().Fields().ByName("partition"), protoreflect.ValueOfString(name))
+	return copied.Interface().(Request)
+}
+
+// recordBounds learns the bounds of the range that has answered the attempt with result, if the answer has them. It makes
+// a refusal retryable if the call's key is in a higher range.
+func (c *call) recordBounds(result *outcome) (isRedirected bool) {
+	bounds := result.refusal.GetRangeBounds()
+	if response, hasBounds := c.response.(interface {
+		GetBounds() *bulkmoverpb.RangeBounds
+	}); hasBounds && result.err == nil {
+		bounds = response.GetBounds()
+	}
+	if bounds == nil || c.routedPartition == "" {
+		return false
+	}
+	if c.client.addBoundaries(c.routedPartition, bounds.StartKey); len(bounds.EndKey) == 0 {
+		return false
+	}
+	// A split leaves the upper part in the same group, which then redirects. So a client needs no directory for it.
+	upper := c.client.getPartitionEntry(messagepb.FormatRangeName(c.routedPartition, bounds.EndKey))
+	upper.route.CompareAndSwap(nil, &partitionRoute{group: c.route.group})
+	c.client.addBoundaries(c.routedPartition, bounds.EndKey)
+	if result.err == nil || bytes.Compare(c.routingKey, bounds.EndKey) < 0 {
+		return false
+	}
+	c.client.startLookup(c.entry, nil, refreshInterval)
+	result.err = bulkmoverpb.NewUnavailable("partition %q has been split", c.routedPartition)
+	result.refusal = bulkmoverpb.GetRefusal(result.err)
+	return true
+}
+
+// visitRanges calls visit for each range of a partition in key order, with its start. visit must route a call by that key,
+// and return the bounds in its response.
+func visitRanges(visit func(startKey []byte) (*bulkmoverpb.RangeBounds, error)) error {
+	for startKey := []byte(nil); ; {
+		bounds, err := visit(startKey)
+		switch {
+		case err != nil:
+			return err
+		case !bytes.Equal(bounds.GetStartKey(), startKey):
+			return newCallError(bulkmoverpb.NewUnavailable("no range starts at key %.64q any more", startKey), false, nil)
+		case len(bounds.GetEndKey()) == 0:
+			return nil
+		}
+		startKey = bounds.EndKey
+	}
+}
