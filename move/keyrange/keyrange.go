@@ -59,6 +59,18 @@ func Contains(set Set, ranges ...*clusterpb.KeyRange) bool {
 	return !slices.ContainsFunc(Subtract(ranges, set...), func(missing *clusterpb.KeyRange) bool { return !IsEmpty(missing) })
 }
 
+// Intersect returns the keys that are in both ranges. The result can be empty.
+func Intersect(a, b *clusterpb.KeyRange) *clusterpb.KeyRange {
+	shared := &clusterpb.KeyRange{Start: a.GetStart(), End: a.GetEnd()}
+	if bytes.Compare(b.GetStart(), shared.Start) > 0 {
+		shared.Start = b.GetStart()
+	}
+	if len(b.GetEnd()) > 0 && isBeforeEnd(b.GetEnd(), shared.End) {
+		shared.End = b.GetEnd()
+	}
+	return shared
+}
+
 // Subtract returns the keys of set that are in none of the ranges.
 func Subtract(set Set, ranges ...*clusterpb.KeyRange) Set {
 	for _, removed := range ranges {

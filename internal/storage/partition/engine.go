@@ -143,13 +143,7 @@ func NewEngine(config EngineConfig) *Engine {
 	e.blockCache = pebble.NewCache(cacheBytes - recordCacheBytes + e.memtableLimitBytes +
 		maxStoreCount*baseMemtableBytes)
 	e.reserveUnusedCacheLocked()
-	e.baseOptions = e.newBaseOptions()
-	e.writerOptions = e.baseOptions.MakeWriterOptions(bottomLevel, pebbleFormat.MaxTableFormat())
-	// WritingToLowestLevel would mark the deletions of a change batch as obsolete.
-	e.writerOptions.WritingToLowestLevel = false
-	// A filter would add to the CPU time and the bytes of every move. A compaction adds one when it rewrites the table.
-	e.writerOptions.FilterPolicy = pebble.NoFilterPolicy
-	e.readerOptions = e.baseOptions.MakeReaderOptions()
+	e.initializeOptions()
 
 	ctx, cancel := context.WithCancel(context.Background())
 	e.stopWorkers = cancel
@@ -157,6 +151,16 @@ func NewEngine(config EngineConfig) *Engine {
 	e.workers.Go(func() { e.runMemtableReclaimer(ctx) })
 	e.workers.Go(func() { e.runLowDiskSweeps(ctx) })
 	return e
+}
+
+func (e *Engine) initializeOptions() {
+	e.baseOptions = e.newBaseOptions()
+	e.writerOptions = e.baseOptions.MakeWriterOptions(bottomLevel, pebbleFormat.MaxTableFormat())
+	// WritingToLowestLevel would mark the deletions of a change batch as obsolete.
+	e.writerOptions.WritingToLowestLevel = false
+	// A filter would add to the CPU time and the bytes of every move. A compaction adds one when it rewrites the table.
+	e.writerOptions.FilterPolicy = pebble.NoFilterPolicy
+	e.readerOptions = e.baseOptions.MakeReaderOptions()
 }
 
 // Open opens the store in directory, or creates one with applied index 0 and no coverage. The error

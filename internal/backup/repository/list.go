@@ -1,0 +1,132 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/backup/location"
+)
+
+// Entry is a manifest in a location that has not been read.
+type Entry struct {
+	location.Object
+	ID string
+	// PartitionKey is equal for the entries of one partition name.
+	PartitionKey string
+}
+
+// ListBackups returns the finished backups of partition, or of all if that is empty. Those of each are oldest first.
+func ListBackups(ctx context.Context, target location.Location, partition string) ([]Entry, error) {
+	return listEntries(ctx, target, finishedDirectory, partition)
+}
+
+func listEntries(ctx context.Context, target location.Location, directory, partition string) (entries []Entry, _ error) {
+	if partition != "" {
+		directory += "/" + formatPartitionKey(partition)
+	}
+	objects, err := target.ListObjects(ctx, directory)
+	for _, object := range objects {
+		if id, isManifest := strings.CutSuffix(path.Base(object.Name), manifestSuffix); isManifest && idPattern.MatchString(id) {
+			entries = append(entries, Entry{Object: object, ID: id, PartitionKey: path.Base(path.Dir(object.Name))})
+		}
+	}
+	return entries, err
+}
+
+// ReadManifest returns an error that matches fs.ErrNotExist if the backup has been deleted since it was listed.
+func ReadManifest(ctx context.Context, target location.Location, entry Entry) (*Manifest, error) {
+	var encoded bytes.Buffer
+	if err := target.ReadObject(ctx, entry.Name, &limitedWriter{&encoded, maxManifestBytes}); err != nil {
+		return nil, err
+	}
+	directory, _, _ := strings.Cut(entry.Name, "/")
+	manifest, err := decodeManifest(encoded.Bytes(), directory == finishedDirectory)
+	if err == nil && formatManifestName(directory, manifest.Partition, manifest.Id) != entry.Name {
+		err = newDamageError("the manifest is that of backup %s of partition %q", manifest.Id, manifest.Partition)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s/%s: %w", target, entry.Name, err)
+	}
+	return manifest, nil
+}
+
+// VisitManifests calls visit with the result of ReadManifest for each of entries that still exists, until visit fails.
+func VisitManifests(ctx context.Context, target location.Location, entries []Entry, visit func(Entry, *Manifest, error) error) error {
+	for _, entry := range entries {
+		manifest, err := ReadManifest(ctx, target, entry)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := visit(entry, manifest, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// limitedWriter keeps an object that is larger than its description out of memory.
+type limitedWriter struct {
+	output         io.Writer
+	remainingBytes int64
+}
+
+func (w *limitedWriter) Write(data []byte) (int, error) {
+	if w.remainingBytes -= int64(len(data)); w.remainingBytes < 0 {
+		return 0, newDamageError("the object is larger than expected")
+	}
+	return w.output.Write(data)
+}
+
+func sortByStart[Element any](elements []Element, getRange func(Element) *clusterpb.KeyRange) {
+	slices.SortFunc(elements, func(a, b Element) int { return bytes.Compare(getRange(a).Start, getRange(b).Start) })
+}
+
+// fileSizes has the size of each file of a partition, by object name.
+type fileSizes map[string]int64
+
+func listFileSizes(ctx context.Context, target location.Location, partition string) (fileSizes, error) {
+	objects, err := target.ListObjects(ctx, filesDirectory+"/"+formatPartitionKey(partition))
+	sizes := make(fileSizes, len(objects))
+	for _, object := range objects {
+		sizes[object.Name] = object.SizeBytes
+	}
+	return sizes, err
+}
+
+// checkFiles returns an error unless each file of ranges exists with its size.
+func (s fileSizes) checkFiles(partition string, ranges ...*clusterpb.BackupRange) error {
+	for _, backedUp := range ranges {
+		for _, file := range backedUp.Files {
+			if file.File == nil {
+				continue
+			}
+			name := formatFileName(partition, file)
+			sizeBytes, exists := s[name]
+			if !exists {
+				return newDamageError("file %s is missing", name)
+			}
+			if err := checkFileSize(name, sizeBytes, file.File); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func checkFileSize(name string, sizeBytes int64, file *clusterpb.File) error {
+	switch {
+	case uint64(sizeBytes) < file.Size:
+		return newDamageError("file %s is truncated: it has %d of %d bytes", name, sizeBytes, file.Size)
+	case uint64(sizeBytes) > file.Size:
+		return newDamageError("file %s has %d bytes, expected %d", name, sizeBytes, file.Size)
+	}
+	return nil
+}

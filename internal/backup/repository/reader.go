@@ -1,0 +1,249 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/backup/location"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/digest"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
+)
+
+const (
+	// maxChangeBytesPerChunk bounds what the changes add to a chunk. One record can exceed it.
+	maxChangeBytesPerChunk = 16 << 20
+	// maxVerifiedFileCount bounds the files that Verify has in memory.
+	maxVerifiedFileCount = 8
+)
+
+// A recordVisitor's arguments are valid only during the call.
+type recordVisitor = func(key, value []byte) error
+
+// Reader presents a backup as the chunks of its final records: it merges the change batches into the chunks that they
+// concern, and passes the others on. Each record is then sent and stored once. It is safe for concurrent use.
+type Reader struct {
+	source   location.Location
+	manifest *Manifest
+	// parts is in key order, and covers every key once.
+	parts []part
+	// changes is nil if the backup has no change batch.
+	changes *changeSet
+}
+
+// part is all or some of the range of the chunk base.
+type part struct {
+	keyRange   *clusterpb.KeyRange
+	base       *clusterpb.BackupFile
+	hasChanges bool
+}
+
+// OpenReader checks that every file of manifest exists with its size, and reads the change batches into a temporary
+// directory. manifest must be from ReadManifest or Finish. The caller must close the reader.
+func OpenReader(ctx context.Context, source location.Location, manifest *Manifest) (*Reader, error) {
+	sizes, err := listFileSizes(ctx, source, manifest.Partition)
+	if err == nil {
+		err = sizes.checkFiles(manifest.Partition, manifest.Ranges...)
+	}
+	reader := &Reader{source: source, manifest: manifest}
+	for _, backedUp := range manifest.Ranges {
+		if err == nil {
+			err = reader.addRange(ctx, backedUp)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	sortByStart(reader.parts, func(p part) *clusterpb.KeyRange { return p.keyRange })
+	return reader, nil
+}
+
+func (r *Reader) addRange(ctx context.Context, backedUp *clusterpb.BackupRange) (err error) {
+	var coverage keyrange.Set
+	for _, file := range backedUp.Files {
+		if file.ChunkRange != nil {
+			coverage = keyrange.Add(coverage, file.ChunkRange)
+		} else if err := r.addChanges(ctx, file, coverage); err != nil {
+			return err
+		}
+	}
+	for _, file := range backedUp.Files {
+		var changedRanges []*clusterpb.KeyRange
+		if file.ChunkRange != nil && r.changes != nil {
+			if changedRanges, err = r.changes.divideRange(file.ChunkRange, maxChangeBytesPerChunk); err != nil {
+				return err
+			}
+		}
+		for _, changed := range changedRanges {
+			r.parts = append(r.parts, part{changed, file, true})
+		}
+		if file.ChunkRange != nil && changedRanges == nil {
+			r.parts = append(r.parts, part{file.ChunkRange, file, false})
+		}
+	}
+	return nil
+}
+
+func (r *Reader) addChanges(ctx context.Context, file *clusterpb.BackupFile, coverage keyrange.Set) error {
+	content, err := r.readFile(ctx, file)
+	defer content.Release()
+	if err == nil && r.changes == nil {
+		r.changes, err = newChangeSet()
+	}
+	if err != nil {
+		return err
+	}
+	return r.changes.addBatch(formatFileName(r.manifest.Partition, file), content, coverage)
+}
+
+// Close removes the temporary directory. No other call may be in progress.
+func (r *Reader) Close() error {
+	if r.changes == nil {
+		return nil
+	}
+	return r.changes.close()
+}
+
+// readFile returns content that matches the file's checksum, or nil if there is no file.
+func (r *Reader) readFile(ctx context.Context, file *clusterpb.BackupFile) (*move.Buffer, error) {
+	if file.File == nil {
+		return nil, nil
+	}
+	name, content := formatFileName(r.manifest.Partition, file), &move.Buffer{}
+	err := r.source.ReadObject(ctx, name, &limitedWriter{content, MaxFileBytes})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = newDamageError("file %s is missing", name)
+	} else if err == nil {
+		err = checkFileSize(name, content.Size(), file.File)
+	}
+	if actual := content.DescribeFile().FormatChecksum(); err == nil && actual != file.File.FormatChecksum() {
+		err = newDamageError("file %s does not match its checksum", name)
+	}
+	if err != nil {
+		content.Release()
+		return nil, err
+	}
+	return content, nil
+}
+
+// listPartsFrom returns the parts from the one that has key.
+func (r *Reader) listPartsFrom(key []byte) []part {
+	return r.parts[sort.Search(len(r.parts), func(index int) bool { return bytes.Compare(r.parts[index].keyRange.Start, key) > 0 })-1:]
+}
+
+// SplitRange divides the start of keyRange into 1 to maxCount contiguous ranges, each of which ReadChunk returns whole.
+func (r *Reader) SplitRange(keyRange *clusterpb.KeyRange, maxCount int) (ranges []*clusterpb.KeyRange) {
+	for _, next := range r.listPartsFrom(keyRange.GetStart()) {
+		shared := keyrange.Intersect(next.keyRange, keyRange)
+		if len(ranges) == maxCount || keyrange.IsEmpty(shared) {
+			break
+		}
+		ranges = append(ranges, shared)
+	}
+	return ranges
+}
+
+// ReadChunk returns the chunk that starts at keyRange.Start; it can end early. The buffer is nil if the chunk has no
+// record; otherwise the caller must release it. The chunk's summary is not verified.
+func (r *Reader) ReadChunk(ctx context.Context, keyRange *clusterpb.KeyRange) (*clusterpb.Chunk, *move.Buffer, error) {
+	source := r.listPartsFrom(keyRange.GetStart())[0]
+	source.keyRange = keyrange.Intersect(source.keyRange, keyRange)
+	if !source.hasChanges && keyrange.Contains(keyrange.Set{source.keyRange}, source.base.ChunkRange) {
+		content, err := r.readFile(ctx, source.base)
+		return &clusterpb.Chunk{Range: source.keyRange, File: source.base.File, Summary: proto.CloneOf(source.base.Summary)}, content, err
+	}
+	builder := partition.NewChunkBuilder()
+	defer builder.Discard()
+	if err := r.scanPart(ctx, source, builder.AddRecord); err != nil {
+		return nil, nil, err
+	}
+	return builder.Finish(source.keyRange)
+}
+
+func (r *Reader) scanPart(ctx context.Context, source part, visit recordVisitor) error {
+	content, err := r.readFile(ctx, source.base)
+	if err != nil {
+		return err
+	}
+	defer content.Release()
+	bounds := keyrange.Set{source.keyRange}
+	scanBase := func(visit recordVisitor) (visitError error) {
+		if content == nil {
+			return nil
+		}
+		err := partition.ScanExternalChunk(content, content.Size(), source.base.ChunkRange, func(key, value []byte) error {
+			if keyrange.ContainsKey(bounds, key) {
+				visitError = visit(key, value)
+			}
+			return visitError
+		})
+		if err != nil && visitError == nil {
+			return newDamageError("file %s: %w", formatFileName(r.manifest.Partition, source.base), err)
+		}
+		return visitError
+	}
+	if source.hasChanges {
+		return r.changes.mergeRecords(source.keyRange, scanBase, visit)
+	}
+	return scanBase(visit)
+}
+
+// Verify reads every file, and compares the digest of each range with its records. onProgress gets the logical bytes so
+// far, in one goroutine at a time.
+func (r *Reader) Verify(ctx context.Context, onProgress func(logicalBytes uint64)) error {
+	var mutex sync.Mutex
+	var logicalBytes uint64
+	scans, ctx := errgroup.WithContext(ctx)
+	scans.SetLimit(min(runtime.GOMAXPROCS(0)+2, maxVerifiedFileCount))
+	remainders := make([]*clusterpb.Summary, len(r.manifest.Ranges))
+	for index, backedUp := range r.manifest.Ranges {
+		remainders[index] = proto.CloneOf(backedUp.Summary)
+		for _, source := range r.listPartsFrom(backedUp.Bounds.Start) {
+			if !keyrange.Overlaps(keyrange.Set{backedUp.Bounds}, source.keyRange) {
+				break
+			}
+			scans.Go(func() error {
+				var hasher digest.Hasher
+				summary := &clusterpb.Summary{}
+				err := r.scanPart(ctx, source, func(key, value []byte) error {
+					hasher.HashRecord(key, value).AddTo(summary)
+					return nil
+				})
+				mutex.Lock()
+				defer mutex.Unlock()
+				remainders[index].Subtract(summary)
+				logicalBytes += summary.LogicalBytes
+				onProgress(logicalBytes)
+				return err
+			})
+		}
+	}
+	if err := scans.Wait(); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(remainders, func(remainder *clusterpb.Summary) bool { return !remainder.HasSameRecords(nil) })
+	if index < 0 {
+		return nil
+	}
+	expected := r.manifest.Ranges[index].Summary
+	actual := proto.CloneOf(expected)
+	actual.Subtract(remainders[index])
+	return NewDigestError(actual, expected)
+}
+
+// NewDigestError returns the error for a backup whose records have the summary actual.
+func NewDigestError(actual, expected *clusterpb.Summary) error {
+	return newDamageError("its files have %d keys with digest %s, and its manifest has %d keys with digest %s",
+		actual.KeyCount, actual.FormatDigest(), expected.KeyCount, expected.FormatDigest())
+}
