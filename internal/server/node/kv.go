@@ -56,15 +56,18 @@ func (s kvServer) recordRequest(name string, kind fairshare.Kind, startedAt time
 	}
 }
 
-// readStore is a linearizable read.
+// readStore is a linearizable read. It refuses key, unless that is nil, if it is outside the range's bounds.
 func (s kvServer) readStore(
-	ctx context.Context, name string, kind fairshare.Kind, read func(*partition.Store) (requestWork, error),
+	ctx context.Context, name string, key []byte, kind fairshare.Kind, read func(*partition.Store) (requestWork, error),
 ) error {
 	start, work := getReadStart(ctx), requestWork{}
-	err := s.replica.Read(ctx, name, start.readIndex, func(store *partition.Store) (err error) {
+	owned, err := s.replica.ReadOwned(ctx, name, start.readIndex, func(store *partition.Store) (err error) {
 		work, err = read(store)
 		return err
 	})
+	if err == nil && key != nil {
+		err = checkKeyInBounds(name, owned.Bounds, key)
+	}
 	s.recordRequest(name, kind, start.startedAt, work, err)
 	return err
 }
@@ -73,7 +76,7 @@ func (s kvServer) readStore(
 type viewReader func(view *partition.View, yield func()) (int, error)
 
 func (s kvServer) readView(ctx context.Context, name string, read viewReader) error {
-	return s.readStore(ctx, name, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
+	return s.readStore(ctx, name, nil, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
 		return s.readWithinLimits(ctx, name, store.NewView, read)
 	})
 }
@@ -104,7 +107,8 @@ func (s kvServer) readWithinLimits(
 
 func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
 	response := &bulkmoverpb.GetResponse{}
-	return response, s.readStore(ctx, request.Partition, fairshare.KindGet, func(store *partition.Store) (requestWork, error) {
+	s.keySampler.RecordKey(request.Partition, request.Key)
+	return response, s.readStore(ctx, request.Partition, request.Key, fairshare.KindGet, func(store *partition.Store) (requestWork, error) {
 		slot, err := acquireSlot(ctx, s.readSlots, request.Partition)
 		if err != nil {
 			return requestWork{}, err
@@ -124,10 +128,14 @@ func (s kvServer) MultiGet(
 	ctx context.Context, request *bulkmoverpb.MultiGetRequest,
 ) (*bulkmoverpb.MultiGetResponse, error) {
 	response := &bulkmoverpb.MultiGetResponse{}
+	s.keySampler.RecordRequest(request.Partition, len(request.Keys), func(index int) []byte { return request.Keys[index] })
 	return response, s.readView(ctx, request.Partition, func(view *partition.View, yield func()) (byteCount int, _ error) {
 		for index, key := range request.Keys {
 			if (index+1)%multiGetStepCount == 0 {
 				yield()
+			}
+			if err := checkKeyInBounds(request.Partition, view.GetState().Bounds, key); err != nil {
+				return 0, err
 			}
 			s.warming.Reads.RecordGet(request.Partition, key)
 			value, found, err := view.PeekValue(key)
@@ -154,6 +162,7 @@ func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*
 	return response, s.readView(ctx, request.Partition, func(view *partition.View, yield func()) (int, error) {
 		byteCount, err := readPage(ctx, view, request, response, yield)
 		startKey, _ := getScanBounds(request)
+		s.keySampler.RecordKey(request.Partition, startKey)
 		s.warming.Reads.RecordScan(request.Partition, startKey, byteCount)
 		return byteCount, err
 	})
@@ -164,9 +173,17 @@ func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (parti
 	for _, mutation := range write.Mutations {
 		byteCount += len(mutation.Key) + len(mutation.Value)
 	}
+	s.keySampler.RecordRequest(write.Partition, len(write.Mutations), func(index int) []byte { return write.Mutations[index].Key })
 	result, err := s.replica.Write(ctx, write, 0)
 	s.recordRequest(write.Partition, fairshare.KindWrite, startedAt, requestWork{byteCount: byteCount}, err)
-	return result, err
+	if err == nil || !needsResultLookup(write, bulkmoverpb.GetRefusal(err)) {
+		return result, err
+	}
+	earlier, lookupError := s.replica.Write(ctx, &clusterpb.Write{Partition: write.Partition, Id: write.Id, IsResultLookup: true}, 0)
+	if lookupError != nil || !earlier.Applied {
+		return partition.WriteResult{}, cmp.Or(lookupError, err)
+	}
+	return earlier, nil
 }
 
 func (s kvServer) applyMutations(ctx context.Context, write *clusterpb.Write) (*bulkmoverpb.WriteResponse, error) {
@@ -189,19 +206,10 @@ func (s kvServer) Delete(ctx context.Context, request *bulkmoverpb.DeleteRequest
 func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
 	response, err := s.applyMutations(ctx, &clusterpb.Write{
 		Partition: request.Partition, Mutations: request.Mutations, Fence: request.Fence, Id: request.WriteId,
+		AllowsAnyPrefixes: request.AllowsAnyPrefixes,
 	})
 	response.SuggestedBatchBytes = s.suggestBatchBytes(request.Partition)
-	if err == nil || request.WriteId == nil || len(bulkmoverpb.GetRefusal(err).GetCurrentFence()) == 0 {
-		return response, err
-	}
-	// An earlier attempt may have applied before the fence changed. Only the store knows that.
-	earlier, lookupError := s.replica.Write(ctx,
-		&clusterpb.Write{Partition: request.Partition, Id: request.WriteId, IsResultLookup: true}, 0)
-	if lookupError != nil || !earlier.Applied {
-		return nil, cmp.Or(lookupError, err)
-	}
-	response.Version, response.WritePosition = earlier.Version, earlier.Position
-	return response, nil
+	return response, err
 }
 
 func (s kvServer) GetWritePosition(
@@ -212,13 +220,6 @@ func (s kvServer) GetWritePosition(
 		response.WritePosition = store.GetState().Summary.Results.GetEnd()
 		return nil
 	})
-}
-
-func (s kvServer) AdvanceFence(
-	ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest,
-) (*bulkmoverpb.AdvanceFenceResponse, error) {
-	fence, err := s.replica.AdvanceFence(ctx, request)
-	return &bulkmoverpb.AdvanceFenceResponse{Fence: fence}, err
 }
 
 func (s kvServer) CompareAndSwap(

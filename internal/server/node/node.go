@@ -16,6 +16,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
 	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
+	"github.com/porchester-graph/bulkmover/internal/server/keysample"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
 	"github.com/porchester-graph/bulkmover/internal/server/readlimit"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
@@ -36,16 +37,17 @@ const controlGroupID = 0
 
 // node holds the parts of a running node.
 type node struct {
-	config  Config
-	logger  *slog.Logger
-	pool    *transport.Pool
-	budget  *pacing.Budget
-	staging *staging.Area
-	bulk    *bulk.Service
-	replica *replica.Replica
-	load    *loadTracker
-	warming *cacheWarming
-	router  *router
+	config     Config
+	logger     *slog.Logger
+	pool       *transport.Pool
+	budget     *pacing.Budget
+	staging    *staging.Area
+	bulk       *bulk.Service
+	replica    *replica.Replica
+	load       *loadTracker
+	keySampler keysample.Sampler
+	warming    *cacheWarming
+	router     *router
 	// credentials is nil without TLS.
 	credentials *security.Credentials
 	requests    *requestMetrics

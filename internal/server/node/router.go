@@ -71,7 +71,7 @@ func (r *router) intercept(
 		}
 	}
 	refusal := bulkmoverpb.GetRefusal(err)
-	if refusal == nil || !refusal.IsRetryable() || refusal.Reason == bulkmoverpb.Refusal_REASON_OVERLOADED ||
+	if refusal == nil || !refusal.IsRetryable() && refusal.RangeBounds == nil || refusal.Reason == bulkmoverpb.Refusal_REASON_OVERLOADED ||
 		refusal.Reason == bulkmoverpb.Refusal_REASON_STALE_WRITE_ID ||
 		len(metadata.ValueFromIncomingContext(ctx, client.DirectHeader)) > 0 {
 		return nil, err

@@ -69,6 +69,13 @@ func readPage(
 		return stopError == nil
 	}
 	start, end := getScanBounds(request)
+	bounds := view.GetState().Bounds
+	if err := checkKeyInBounds(request.Partition, bounds, start); err != nil {
+		return 0, err
+	}
+	if rangeEnd := bounds.GetEndKey(); len(rangeEnd) > 0 && (len(end) == 0 || bytes.Compare(rangeEnd, end) < 0) {
+		end, response.NextKey = rangeEnd, rangeEnd // A page that ends earlier replaces NextKey.
+	}
 	err := view.ScanGated(start, end, admitKey, func(key, value []byte) bool {
 		keysSinceRecord = 0
 		count := len(response.Records)

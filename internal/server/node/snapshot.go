@@ -31,7 +31,7 @@ func (s kvServer) OpenSnapshot(
 			lease.Snapshot.Close()
 		}
 	}()
-	err = s.readStore(ctx, request.Partition, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
+	err = s.readStore(ctx, request.Partition, nil, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
 		slot, err := acquireSlot(ctx, s.readSlots, request.Partition)
 		if err != nil {
 			return requestWork{}, err
@@ -44,10 +44,14 @@ func (s kvServer) OpenSnapshot(
 	if err != nil {
 		return nil, err
 	}
+	bounds := lease.Snapshot.GetState().Bounds
+	if err := checkWholePartition("OpenSnapshot", request.Partition, bounds, request.IsForRange); err != nil {
+		return nil, err
+	}
 	token, err := s.snapshots.AddLease(lease)
 	return &bulkmoverpb.OpenSnapshotResponse{
 		SnapshotToken: token, Version: lease.Snapshot.GetState().Summary.GetVersion(),
-		LeaseMs: uint32(lease.Duration.Milliseconds()), NodeAddress: s.config.getAddress(),
+		LeaseMs: uint32(lease.Duration.Milliseconds()), NodeAddress: s.config.getAddress(), Bounds: bounds,
 	}, err
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -68,6 +69,10 @@ func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64
 	owned, err := r.admitRequest(leader, write.Partition, (*catalog.Catalog).ResolveWrite)
 	if err != nil {
 		return partition.WriteResult{}, err
+	}
+	// The position of a write to another range says nothing here. Bounds never grow, so a former leader's refusal holds too.
+	if err := owned.CheckWrite(write); messagepb.GetRefusal(err).GetRangeBounds() != nil {
+		return partition.WriteResult{}, bulkmoverpb.ConvertToStatus(err)
 	}
 	if write.Id != nil {
 		write.GenerationSize = storemachine.GenerationSize

@@ -103,15 +103,20 @@ func (r *Replica) FetchReadIndex(ctx context.Context) (uint64, error) {
 // to the store or one view, and the caller must discard that unless Read returns nil. readIndex is 0, or the result
 // of a FetchReadIndex that began after this read did, so that reads can share one.
 func (r *Replica) Read(ctx context.Context, name string, readIndex uint64, read func(*partition.Store) error) error {
-	_, err := r.admitRequest(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead)
+	_, err := r.ReadOwned(ctx, name, readIndex, read)
+	return err
+}
+
+// ReadOwned is Read, and returns the ownership that held throughout.
+func (r *Replica) ReadOwned(ctx context.Context, name string, readIndex uint64, read func(*partition.Store) error) (catalog.Ownership, error) {
+	owned, err := r.admitRequest(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead)
 	if err == nil && readIndex == 0 {
 		readIndex, err = r.FetchReadIndex(ctx)
 	}
 	if err != nil {
-		return err
+		return owned, err
 	}
-	_, err = r.readAtIndex(ctx, name, readIndex, read)
-	return err
+	return r.readAtIndex(ctx, name, readIndex, read)
 }
 
 // ReadLocally reads partition name once its store has applied every command in the local catalog.
