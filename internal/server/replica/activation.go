@@ -20,7 +20,7 @@ const commitReadTimeout = 400 * time.Millisecond
 
 // hasFirstHistory reports whether the group is known to have had no forced recovery and no rebuild.
 func (r *Replica) hasFirstHistory() bool {
-	progress := r.control.progress.Load()
+	progress := r.peers.getFindings().Control.Progress
 	if r.peers.restoreCount > 0 || progress == nil {
 		return r.peers.restoreCount == 0 && r.config.GetGroupProgress == nil
 	}

@@ -38,7 +38,7 @@ func TestOnlyAGroupWithItsFirstHistoryTrustsAnActivation(t *testing.T) {
 		"no control record":      {0, nil, true},
 	} {
 		r.peers.restoreCount = test.restoreCount
-		r.control.progress.Store(test.progress)
+		r.peers.findings.Control.Progress = test.progress
 		_, err := r.Propose(canceled, &clusterpb.Command{Kind: &clusterpb.Command_Activate{Activate: activate}})
 		if err == nil || strings.Contains(err.Error(), "has confirmed the commit") != test.isRefused {
 			t.Errorf("%s: Propose has returned %v; expected a refusal: %t", name, err, test.isRefused)

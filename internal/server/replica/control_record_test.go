@@ -13,50 +13,6 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-func TestStartIsCheckedAgainstControlRecord(t *testing.T) {
-	ownID, incarnation := getTestReplicaID(2), getTestReplicaID(1)
-	metadata := &clusterpb.ReplicaMetadata{
-		ReplicaId: ownID, InitialMembers: newVoters(3), RestoreCount: 1,
-		UncheckedStart: &clusterpb.LogState{Term: 5, LastIndex: 20, MembersIndex: 10},
-	}
-	setState := func(term, index uint64) func(*clusterpb.GroupProgress) {
-		return func(progress *clusterpb.GroupProgress) {
-			progress.AcknowledgedStates[ownID] = &clusterpb.AcknowledgedState{Term: term, MatchIndex: index}
-		}
-	}
-	for name, test := range map[string]struct {
-		edit   func(*clusterpb.GroupProgress)
-		isLost bool
-	}{
-		"the same state":                {setState(5, 20), false},
-		"a later term":                  {setState(6, 20), true},
-		"a later index":                 {setState(5, 21), true},
-		"a retired replica ID":          {func(p *clusterpb.GroupProgress) { p.MembersIndex = 10 }, true},
-		"a record from before the join": {func(p *clusterpb.GroupProgress) { p.MembersIndex = 9 }, false},
-		"a shorter history with a later term": {func(p *clusterpb.GroupProgress) {
-			p.MembersIndex, p.AcknowledgedStates[incarnation] = 9, &clusterpb.AcknowledgedState{Term: 6}
-		}, true},
-		"an earlier incarnation": {
-			func(p *clusterpb.GroupProgress) { p.Incarnation, p.MembersIndex = 7, 99 }, false,
-		},
-		"a later incarnation": {func(p *clusterpb.GroupProgress) {
-			p.Incarnation, p.SupersededIncarnations = 7, []uint64{incarnation}
-		}, true},
-		"a record from before an accepted restore": {func(p *clusterpb.GroupProgress) {
-			setState(6, 21)(p)
-			p.RestoreCount = 0
-		}, false},
-	} {
-		progress := &clusterpb.GroupProgress{
-			Incarnation: incarnation, RestoreCount: 1, AcknowledgedStates: map[uint64]*clusterpb.AcknowledgedState{},
-		}
-		test.edit(progress)
-		if err := checkStart(metadata, progress); errors.Is(err, errLostState) != test.isLost {
-			t.Errorf("%s: the check returns %v; expected lost state: %t", name, err, test.isLost)
-		}
-	}
-}
-
 func TestDataReplicaNeedsControlGroupOrEveryPeer(t *testing.T) {
 	record := &clusterpb.GroupProgress{Incarnation: getTestReplicaID(1), CommittedIndex: 1}
 	for name, test := range map[string]struct {
@@ -80,10 +36,9 @@ func TestDataReplicaNeedsControlGroupOrEveryPeer(t *testing.T) {
 		) (*clusterpb.GroupProgress, error) {
 			return nil, errors.ErrUnsupported
 		}
-		r.control.isChecked.Store(false)
-		requireNoError(t, r.recordStart())
-		r.control.progress.Store(test.progress)
-		r.control.hasCallEnded.Store(true)
+		r.isLogNew = false
+		r.recordStart()
+		r.peers.recordControlAnswer(test.progress, record.Incarnation)
 		for nodeID, isLive := range map[uint64]bool{2: true, 3: test.isThirdNodeLive} {
 			status := &clusterpb.ReplicaStatus{ReplicaId: getTestReplicaID(nodeID), LastLogIndex: 1}
 			r.peers.peers[nodeID] = &peer{status: status, isLive: isLive, hasEnded: true}
@@ -137,7 +92,7 @@ func TestLeaderIsComparedWithAppliedEntries(t *testing.T) {
 	} {
 		r.appliedIndex, r.appliedTerm = test.appliedIndex, 5
 		actual := "dropped"
-		if isChecked, err := raftLoop.checkDivergence(test.message); errors.Is(err, errDiverged) {
+		if isChecked, err := raftLoop.checkDivergence(test.message); isDiverged(err) {
 			actual = "diverged"
 		} else if isChecked {
 			actual = "accepted"

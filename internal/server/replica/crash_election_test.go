@@ -25,7 +25,7 @@ func TestLongestLogThatCannotStandBlocksNoVoteAfterCrash(t *testing.T) {
 	setPeerAnswers(r, &clusterpb.ReplicaStatus{LastLogTerm: term, LastLogIndex: index + 1},
 		&clusterpb.ReplicaStatus{LastLogTerm: term, LastLogIndex: index})
 	requireWaitReason(t, r, "")
-	requireNoError(t, r.completeProof(floorReportDelay))
+	requireNoError(t, advanceWithoutLeader(r))
 	if reason := r.GetStatus().Node.FenceReason; reason != "" {
 		t.Errorf("the replica waits because %q; expected no wait", reason)
 	}

@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -15,9 +15,17 @@ import (
 // A replica that might have an old disk starts in a term that the lost entries cannot have (skipToUnusedTerm), and
 // each replica compares the terms of a leader's entries and snapshots with those that it has applied (checkDivergence).
 
-// errDiverged means that this log and the leader's have committed different entries. Each can hold acknowledged
-// writes that the other lacks, so only an operator may discard one.
-var errDiverged = errors.New("the log has diverged from the leader's, which descends from an old disk")
+func newDivergedError(format string, arguments ...any) error {
+	return stopError{admission.ExcludeDivergedLog(fmt.Sprintf(format, arguments...))}
+}
+
+// checkCatalog returns a newDivergedError if the digest comparison has found entries that differ although their terms do not.
+func (r *Replica) checkCatalog() error {
+	if r.moves.IsCatalogRefuted() {
+		return newDivergedError("a majority has another catalog, which a fault that changes an entry can also cause")
+	}
+	return nil
+}
 
 // skipToUnusedTerm raises the log's term to the Unix time in milliseconds. Elections are far less frequent than that,
 // so the group has not used this term, whatever the log has forgotten. Any higher term is valid in Raft, so a wrong
@@ -32,7 +40,7 @@ func (r *Replica) skipToUnusedTerm() error {
 	return r.log.Append(&raftpb.HardState{Term: &term, Commit: hardState.Commit}, nil)
 }
 
-// checkDivergence returns errDiverged if a leader's message contradicts an applied entry. isChecked is false if the
+// checkDivergence returns a newDivergedError if a leader's message contradicts an applied entry. isChecked is false if the
 // message overlaps committed entries that are not applied yet. The caller must then drop it, because raft would
 // acknowledge it without a comparison.
 func (l *loop) checkDivergence(message *raftpb.Message) (isChecked bool, err error) {
@@ -59,20 +67,19 @@ func (l *loop) checkDivergence(message *raftpb.Message) (isChecked bool, err err
 	return !isAcceptedUncompared || message.GetTerm() == l.appliedTerm, err
 }
 
-// checkAppliedTerm returns errDiverged if the replica has applied an entry at index whose term is not leaderTerm.
+// checkAppliedTerm returns a newDivergedError if the replica has applied an entry at index whose term is not leaderTerm.
 func (l *loop) checkAppliedTerm(index, leaderTerm uint64) error {
 	if index > l.appliedIndex {
 		return nil
 	}
 	// Terms never fall along a log, which also bounds the term of a truncated entry.
 	if term, err := l.log.Term(index); leaderTerm > l.appliedTerm || err == nil && term != leaderTerm {
-		return fmt.Errorf("%w: the leader's entry %d has term %d, and this node has applied another",
-			errDiverged, index, leaderTerm)
+		return newDivergedError("the leader's entry %d has term %d, and this node has applied another", index, leaderTerm)
 	}
 	return nil
 }
 
-// checkSnapshotHistory returns errDiverged if snapshot does not descend from the log's last committed entry. It would
+// checkSnapshotHistory returns a newDivergedError if snapshot does not descend from the log's last committed entry. It would
 // replace the log, and with it the only copy of the entries that the leader lacks.
 func (l *loop) checkSnapshotHistory(snapshot *raftpb.Snapshot) error {
 	received, err := catalog.Decode(snapshot.GetData())
@@ -81,8 +88,7 @@ func (l *loop) checkSnapshotHistory(snapshot *raftpb.Snapshot) error {
 	}
 	index, term := l.log.GetCommitPosition()
 	if received.ClassifyPosition(index, term, snapshot.GetMetadata().GetIndex()) == catalog.PositionForeign {
-		return fmt.Errorf("%w: this node has committed entry %d in term %d, and the leader's snapshot has another",
-			errDiverged, index, term)
+		return newDivergedError("this node has committed entry %d in term %d, and the leader's snapshot has another", index, term)
 	}
 	return nil
 }

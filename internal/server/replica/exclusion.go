@@ -10,117 +10,109 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// storedExclusionError is the errDiverged or errLostState that fenced the replica before it was opened.
-type storedExclusionError struct{ fence *clusterpb.ReplicaExclusion }
-
-func (e storedExclusionError) Error() string { return e.fence.Reason }
-
-func (e storedExclusionError) Unwrap() error {
-	if e.fence.Diverged {
-		return errDiverged
-	}
-	return errLostState
-}
-
-// saveExclusion makes the fence durable before it reports it, because its evidence can be gone after a restart.
-func (r *Replica) saveExclusion(cause error) error {
-	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
-		metadata.Fence = &clusterpb.ReplicaExclusion{Reason: cause.Error(), Diverged: errors.Is(cause, errDiverged)}
-	})
-	// A damaged log is read-only, and is its own evidence.
-	if r.logDamage == nil {
-		if err := r.saveMetadata(); err != nil {
-			return fmt.Errorf("store the fence %q: %w", cause.Error(), err)
-		}
-	}
-	r.control.admissionWaitReason.Store(new(cause.Error()))
-	return nil
-}
-
-// runExcluded follows the end of the Raft loop, and returns the result of Run. If cause shows that the log cannot be
-// trusted, the replica neither votes nor answers until it has rejoined, or an operator has accepted a restore.
-func (r *Replica) runExcluded(ctx context.Context, cause error) error {
-	var otherID otherReplicaIDError
+// handleStop follows the end of admission or of the Raft loop, and returns the result of Run.
+func (r *Replica) handleStop(ctx context.Context, cause error) error {
+	var stop stopError
 	switch {
-	case errors.As(cause, &otherID):
-		return r.adoptReplicaID(otherID)
 	case errors.As(cause, &logReadError{}):
 		// Open reads the whole log, and so tells damage from a transient failure.
 		r.logger.Error("restarting the replica after a failed read of its Raft log", "error", cause)
 		return ErrReopen
-	case errors.Is(cause, errRolledBack):
-		return r.repeatAdmission(ctx, cause)
 	case errors.Is(cause, errVoteFloorFetchable):
 		return r.fetchThroughVoteFloor(ctx)
-	case errors.Is(cause, errLostState):
-		// A node that was removed is no member at all. Its disk is intact, and rejoin ends it.
-		if catalog.FindMember(r.peers.getMembers(), r.config.NodeID) != nil {
-			r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", cause)
-		}
-		if err := r.saveExclusion(cause); err != nil {
-			return err
-		}
-		cause = r.rejoin(ctx)
-	case errors.Is(cause, errDiverged):
-		r.logger.Error("this replica may not vote or answer; see docs/lost-quorum.md", "cause", cause)
-		if err := r.saveExclusion(cause); err != nil {
-			return err
-		}
-		cause = notify.RunPeriodically(ctx, exchangeInterval, func() error {
-			return cmp.Or(r.repairLog(ctx), r.checkRestoreCount())
-		})
+	case !errors.As(cause, &stop):
+		return cause
 	}
-	if errors.Is(cause, errForcedRecoveryAccepted) {
+	metadata := r.peers.getMetadata()
+	switch stop.Action {
+	case admission.ActionExclude:
+		return r.runExcluded(ctx, stop.Exclusion)
+	case admission.ActionAdoptRecovery:
 		return r.adoptForcedRecovery()
+	case admission.ActionRepeatAdmission:
+		return r.repeatAdmission(ctx, cause)
+	case admission.ActionForgetRecovery:
+		metadata.RestoreCount, metadata.AcceptedRecovery, metadata.RestoredNodeIds = 0, nil, nil
+	case admission.ActionAdoptReplicaID:
+		r.logger.Warn("restarting the replica", "cause", cause)
+		metadata.ReplicaId = stop.ReplicaID
 	}
-	return cause
+	return cmp.Or(writeMetadata(r.log, metadata), ErrReopen)
 }
 
-// rejoin asks for a new replica ID, and discards the log only once the group has granted it, which
-// proves that a quorum exists without this log. The stores stay: each is exact at its applied
-// index, so their repair is incremental.
-func (r *Replica) rejoin(ctx context.Context) error {
-	if err := r.repairLog(ctx); err != nil {
+// beginExcludedPhase makes exclusion durable before it is reported.
+func (r *Replica) beginExcludedPhase(exclusion *clusterpb.ReplicaExclusion) error {
+	if exclusion.Diverged {
+		r.logger.Error("this replica may not vote or answer; see docs/lost-quorum.md", "cause", exclusion.Reason)
+	} else if catalog.FindMember(r.peers.getMembers(), r.config.NodeID) != nil {
+		// A node that was removed is no member at all. Its disk is intact, and its request to join ends it.
+		r.logger.Warn("this replica may not vote or answer, and will join its group again", "cause", exclusion.Reason)
+	}
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.Fence = exclusion })
+	// A damaged log is read-only, and is its own evidence.
+	if r.logDamage == nil {
+		if err := r.saveMetadata(); err != nil {
+			return fmt.Errorf("store the fence %q: %w", exclusion.Reason, err)
+		}
+	}
+	r.peers.updateFindings(func(findings *admission.Findings) { findings.Phase = admission.PhaseExcluded })
+	return nil
+}
+
+// runExcluded neither votes nor answers until the log is repaired, the replica has joined again, or an operator has
+// accepted a restore. The stores stay: each is exact at its applied index, so their repair is incremental.
+func (r *Replica) runExcluded(ctx context.Context, exclusion *clusterpb.ReplicaExclusion) error {
+	if err := r.beginExcludedPhase(exclusion); err != nil {
 		return err
 	}
-	oldReplicaID, startedAt := r.peers.getReplicaID(), time.Now()
-	r.peers.updateMetadata(
-		func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = newReplicaID(r.config.NodeID) },
-	)
+	setReplicaID := func(id uint64) {
+		r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = id })
+	}
+	excludedID, nextID, startedAt := r.peers.getReplicaID(), newReplicaID(r.config.NodeID), time.Now()
 	for {
-		if r.canTrustLeader() {
-			err := r.requestJoin(ctx)
-			if err == nil {
-				break
-			}
-			if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
-				return ErrRemoved
-			}
-		}
-		// The peers reopen for a restore too, so a damaged log gives them time to answer before it is cut.
-		err, hasWaited := r.repairLog(ctx), time.Since(startedAt) > joinTimeout
-		if err == nil && (r.logDamage == nil || hasWaited) {
-			err = r.checkRestoreCount()
-		}
-		if err != nil {
-			r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ReplicaId = oldReplicaID })
+		evidence := r.collectEvidence()
+		evidence.ExcludedDuration = time.Since(startedAt)
+		decision := r.decideAdmission(evidence)
+		if err := r.repairLog(ctx); err != nil {
 			return err
+		}
+		if !exclusion.Diverged {
+			setReplicaID(nextID)
+		}
+		switch decision.Action {
+		case admission.ActionAdoptRecovery:
+			setReplicaID(excludedID)
+			return r.adoptForcedRecovery()
+		case admission.ActionRejoin:
+			if err := r.tryRejoin(ctx); err != nil {
+				return err
+			}
+		}
+		// A read error can be transient, and a log without a gap may open now.
+		if r.logDamage != nil && !exclusion.Diverged && evidence.ExcludedDuration > admission.RepairTimeout &&
+			(!errors.Is(r.logDamage, raftlog.ErrCorrupt) || len(r.log.ListGaps()) == 0) {
+			return ErrReopen
 		}
 		if err := notify.Sleep(ctx, joinInterval); err != nil {
 			return err
 		}
-		// A read error can be transient, and a log without a gap may open now.
-		if r.logDamage != nil && hasWaited &&
-			(!errors.Is(r.logDamage, raftlog.ErrCorrupt) || len(r.log.ListGaps()) == 0) {
-			return ErrReopen
-		}
+	}
+}
+
+// tryRejoin returns ErrReopen once the group has granted the new replica ID, ErrRemoved if it never will, or nil.
+func (r *Replica) tryRejoin(ctx context.Context) error {
+	if err := r.requestJoin(ctx); bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+		return ErrRemoved
+	} else if err != nil {
+		return nil
 	}
 	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
-		metadata.UncheckedStart, metadata.Fence = nil, nil
+		metadata.UncheckedStart, metadata.Fence, metadata.ShutdownToken = nil, nil, nil
 	})
 	r.isLogObsolete = true
 	return ErrReopen

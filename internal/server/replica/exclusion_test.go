@@ -3,12 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 )
 
 // reopenAfterCrash opens the synced part of fs, the disk of r, as another replica.
@@ -27,24 +28,23 @@ func reopenAfterCrash(t *testing.T, r *Replica, fs *vfs.MemFS) (*Replica, *vfs.M
 func TestFenceSurvivesRestartUntilRestoreIsAccepted(t *testing.T) {
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	for _, kind := range []error{errDiverged, errLostState} {
+	for _, cause := range []error{newDivergedError("details"), stopError{admission.ExcludeOldLog("details")}} {
 		r, fs := newTestReplica(t, newVoters(1))
 		// No leader is trusted, so the replica sends no request to join.
-		r.control.isChecked.Store(false)
-		r.control.progress.Store(&clusterpb.GroupProgress{})
-		cause := fmt.Errorf("%w: details", kind)
-		if err := r.runExcluded(canceled, cause); !errors.Is(err, context.Canceled) {
-			t.Fatalf("runExcluded returned %v; expected a cancellation", err)
+		r.peers.metadata.UncheckedStart = r.getLogState()
+		r.peers.recordControlAnswer(&clusterpb.GroupProgress{}, 0)
+		if err := r.handleStop(canceled, cause); !errors.Is(err, context.Canceled) {
+			t.Fatalf("handleStop returned %v; expected a cancellation", err)
 		}
 		r, fs = reopenAfterCrash(t, r, fs)
-		if _, err := r.tryAdmission(t.Context()); !errors.Is(err, kind) || err.Error() != cause.Error() {
+		if _, err := r.tryAdmission(t.Context()); !proto.Equal(getExclusion(err), getExclusion(cause)) {
 			t.Errorf("admission after a restart returned %v; expected %v", err, cause)
 		}
 		r.peers.observeRestoreCount(1, true)
-		if err := r.runExcluded(t.Context(), r.waitForAdmission(t.Context())); !errors.Is(err, ErrReopen) {
-			t.Fatalf("runExcluded returned %v after an accepted restore; expected %v", err, ErrReopen)
+		if err := r.handleStop(t.Context(), r.waitForAdmission(t.Context())); !errors.Is(err, ErrReopen) {
+			t.Fatalf("handleStop returned %v after an accepted restore; expected %v", err, ErrReopen)
 		}
 		r, _ = reopenAfterCrash(t, r, fs)
-		requireNoError(t, r.checkLostState())
+		requireNoError(t, checkRunningLog(r))
 	}
 }

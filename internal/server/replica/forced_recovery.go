@@ -2,13 +2,11 @@ package replica
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -17,90 +15,35 @@ import (
 // be silent already, because it has heard of the restore first and is being opened again.
 const runningPeerAge = 3 * time.Second
 
-// errForcedRecoveryAccepted means that an operator has accepted a restore of the group since the replica was opened.
-var errForcedRecoveryAccepted = errors.New("an operator has accepted the group's restore from old disks")
-
-// errOutsideForcedRecovery means that such a restore goes on from a log that does not list this node.
-var errOutsideForcedRecovery = fmt.Errorf("%w: the group's accepted restore goes on from a log in which this node is no member",
-	errLostState)
-
-// observeRestoreCount records the restore count of a peer or of the control group. isInProgress is false once the group
-// can have acknowledged writes since that restore, which the operator has not agreed to lose. nodeIDs is
-// GroupProgress.restored_node_ids.
-func (p *peerSet) observeRestoreCount(restoreCount uint64, isInProgress bool, nodeIDs ...uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if restoreCount > p.highestRestoreCount {
-		p.highestRestoreCount, p.isForcedRecoveryInProgress, p.restoredNodeIDs = restoreCount, isInProgress, nodeIDs
-	}
-}
-
-// checkRestoreCount returns errForcedRecoveryAccepted once a higher restore count than the replica's has been observed.
-func (p *peerSet) checkRestoreCount() error {
+// getObservedForcedRecovery returns the latest restore. accepted is nil unless that is in progress.
+func (p *peerSet) getObservedForcedRecovery() (recovery admission.Recovery, accepted *clusterpb.AcceptedRecovery) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if p.highestRestoreCount > p.restoreCount {
-		return errForcedRecoveryAccepted
-	}
-	return nil
-}
-
-func (p *peerSet) getRestoredNodeIDs() []uint64 {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return p.restoredNodeIDs
-}
-
-// classifyObservedForcedRecovery returns nil, errForcedRecoveryAccepted or errOutsideForcedRecovery.
-func (r *Replica) classifyObservedForcedRecovery() error {
-	err := r.peers.checkRestoreCount()
-	lastIndex, _ := r.log.GetLastPosition()
-	if ids := r.peers.getRestoredNodeIDs(); err != nil && lastIndex > 0 && len(ids) > 0 && !slices.Contains(ids, r.config.NodeID) {
-		return errOutsideForcedRecovery
-	}
-	return err
-}
-
-// checkRestoreCount returns errForcedRecoveryAccepted if a fenced replica must adopt a restore. Only one in progress concerns a
-// damaged log. Its adoption cuts the log, which no operator has agreed to for a node that returns later.
-func (r *Replica) checkRestoreCount() error {
-	_, accepted := r.peers.getObservedForcedRecovery()
-	if r.logDamage != nil && accepted == nil || errors.Is(r.logDamage, errStorePastDamage) {
-		return nil
-	}
-	if err := r.classifyObservedForcedRecovery(); errors.Is(err, errForcedRecoveryAccepted) {
-		return err
-	}
-	return nil
-}
-
-// getObservedForcedRecovery returns the highest restore count. accepted is nil unless that restore is in progress.
-func (p *peerSet) getObservedForcedRecovery() (restoreCount uint64, accepted *clusterpb.AcceptedRecovery) {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	if p.isForcedRecoveryInProgress {
+	if p.findings.Recovery.IsInProgress {
 		accepted = &clusterpb.AcceptedRecovery{}
 		for _, member := range p.metadata.Members {
 			known := p.peers[member.NodeId]
 			if member.Voter && known != nil && time.Since(known.answeredAt) < runningPeerAge {
-				accepted.VoteFloor = selectLaterLogEnd(accepted.VoteFloor, known.status)
+				accepted.VoteFloor = admission.SelectLaterLogEnd(accepted.VoteFloor, known.status)
 			}
 		}
 	}
-	return p.highestRestoreCount, accepted
+	return p.findings.Recovery, accepted
 }
 
 // adoptForcedRecovery stores the highest restore count without the knowledge that it voids, and returns ErrReopen. The log is
 // unproven afterwards, because it can belong to the abandoned history.
 func (r *Replica) adoptForcedRecovery() (err error) {
+	const cause = "an operator has accepted the group's restore from old disks"
 	if r.logDamage != nil {
-		r.logger.Warn("discarding the Raft log from its first damage on", "cause", errForcedRecoveryAccepted)
+		r.logger.Warn("discarding the Raft log from its first damage on", "cause", cause)
 		return cmp.Or(r.log.DiscardDamagedSuffix(), ErrReopen)
 	}
 	// The exchanges of status go on meanwhile, so the stored metadata is a copy.
 	metadata := r.peers.getMetadata()
-	metadata.RestoreCount, metadata.AcceptedRecovery = r.peers.getObservedForcedRecovery()
-	metadata.AcknowledgedStates, metadata.Fence, metadata.RestoredNodeIds = nil, nil, r.peers.getRestoredNodeIDs()
+	recovery, accepted := r.peers.getObservedForcedRecovery()
+	metadata.RestoreCount, metadata.RestoredNodeIds, metadata.AcceptedRecovery = recovery.RestoreCount, recovery.NodeIDs, accepted
+	metadata.AcknowledgedStates, metadata.Fence, metadata.ShutdownToken = nil, nil, nil
 	advanceLogGeneration(metadata)
 	if metadata.Members, metadata.MembersIndex, err = r.readCommittedMembers(); err != nil {
 		return err
@@ -111,7 +54,7 @@ func (r *Replica) adoptForcedRecovery() (err error) {
 	if metadata.MembersTerm, err = r.log.Term(metadata.MembersIndex); err != nil {
 		return err
 	}
-	r.logger.Warn("restarting the replica", "cause", errForcedRecoveryAccepted, "restore_count", metadata.RestoreCount)
+	r.logger.Warn("restarting the replica", "cause", cause, "restore_count", metadata.RestoreCount)
 	if err := r.config.SyncMarker.WritePosition(syncmarker.Position{}); err != nil {
 		return err
 	}
@@ -119,23 +62,6 @@ func (r *Replica) adoptForcedRecovery() (err error) {
 		return err
 	}
 	return ErrReopen
-}
-
-// otherReplicaIDError means that an accepted restore goes on from a log in which this node votes under replicaID, as after
-// a replacement of its disk.
-type otherReplicaIDError struct{ replicaID uint64 }
-
-func (e otherReplicaIDError) Error() string {
-	return fmt.Sprintf("the accepted restore goes on from a log in which this node is replica %x", e.replicaID)
-}
-
-// adoptReplicaID makes the log an old disk of that replica, which the operator has accepted, and returns ErrReopen. A new
-// ID would need a leader, which the group cannot elect without this vote.
-func (r *Replica) adoptReplicaID(cause otherReplicaIDError) error {
-	r.logger.Warn("restarting the replica", "cause", cause)
-	metadata := r.peers.getMetadata()
-	metadata.ReplicaId = cause.replicaID
-	return cmp.Or(writeMetadata(r.log, metadata), ErrReopen)
 }
 
 // readCommittedMembers returns the membership at the log's commit index, which the catalog need not have reached.

@@ -37,7 +37,7 @@ func (r *Replica) runEarlyStoreRemoval(ctx context.Context) error {
 // needs this evidence instead: the catalog has applied all of the store's data, and the leader has applied all of the
 // catalog's entries and then the removal. The store then holds nothing that the committed log has not removed.
 func (r *Replica) fetchRemovedStores(ctx context.Context, leaderID uint64) ([]uint64, error) {
-	request, isProven := &clusterpb.ListRemovedStoresRequest{}, r.proof.isProven.Load()
+	request, isProven := &clusterpb.ListRemovedStoresRequest{}, r.isLogProven()
 	r.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
 		for id := range current.GetLastIndexes() {
 			if isProven || r.moves.GetCopy(id).IsWithinHistory(current, appliedIndex) {

@@ -34,15 +34,15 @@ func TestMembershipOfAbandonedHistoryIsNotAdopted(t *testing.T) {
 		t.Fatalf("adoptForcedRecovery returned %v; expected %v", err, ErrReopen)
 	}
 	r, _ = reopenAfterCrash(t, r, fs)
-	requireNoError(t, r.checkLostState())
+	requireNoError(t, checkRunningLog(r))
 
 	requireNoError(t, newSteppedLoop(t, r).applyEntries([]*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(9))}}))
 	receiveMembers(t, r, abandoned, 200, 3)
-	requireNoError(t, r.checkLostState())
+	requireNoError(t, checkRunningLog(r))
 }
 
 func TestSnapshotOfAnotherHistoryIsDivergence(t *testing.T) {
-	for newTermIndex, isDiverged := range map[uint64]bool{3: true, 4: false} {
+	for newTermIndex, isExpected := range map[uint64]bool{3: true, 4: false} {
 		r, _ := newTestReplica(t, newVoters(3))
 		requireNoError(t, r.log.Append(&raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(3))},
 			[]*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(3))}, {Index: new(uint64(3)), Term: new(uint64(3))}}))
@@ -53,8 +53,8 @@ func TestSnapshotOfAnotherHistoryIsDivergence(t *testing.T) {
 		requireNoError(t, err)
 		_, err = newSteppedLoop(t, r).checkDivergence(
 			&raftpb.Message{Type: raftpb.MsgSnap.Enum(), Term: new(uint64(9)), Snapshot: snapshot})
-		if errors.Is(err, errDiverged) != isDiverged {
-			t.Errorf("term 9 starts at %d: the check returned %v; expected divergence: %t", newTermIndex, err, isDiverged)
+		if isDiverged(err) != isExpected {
+			t.Errorf("term 9 starts at %d: the check returned %v; expected divergence: %t", newTermIndex, err, isExpected)
 		}
 	}
 }

@@ -23,12 +23,12 @@ func TestOldLogStaysOldAlthoughItGrowsPastItsSyncMarker(t *testing.T) {
 
 	for startCount := range 3 {
 		r, oldDisk = reopenAfterCrash(t, r, oldDisk)
-		if err := r.checkLostState(); !errors.Is(err, errLostState) {
-			t.Fatalf("after %d starts, the check of the old log returns %v; expected errLostState", startCount, err)
+		if err := checkRunningLog(r); !isOldLog(err) {
+			t.Fatalf("after %d starts, the check of the old log returns %v; expected an exclusion", startCount, err)
 		}
 		requireNoError(t, r.saveMetadata())
 	}
-	if r, _ = reopenAfterCrash(t, r, currentDisk); !r.proof.isProven.Load() {
+	if r, _ = reopenAfterCrash(t, r, currentDisk); !r.isLogProven() {
 		t.Error("the current log is unproven after the starts from the old one")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 )
 
 // setPeerAnswers records the answers of nodes 2, 3 and so on. A nil status is a failed exchange.
@@ -30,6 +31,31 @@ func newUnprovenReplica(t *testing.T, voterCount uint64) (*Replica, *vfs.MemFS) 
 	r, fs := newTestReplica(t, newVoters(voterCount))
 	return reopenAfterCrash(t, r, fs)
 }
+
+func markLogUnproven(r *Replica) { r.peers.findings.Proof.IsProven = false }
+
+// checkRunningLog returns the stopError that r would get if it were running.
+func checkRunningLog(r *Replica) error {
+	evidence := r.collectEvidence()
+	evidence.Phase = admission.PhaseRunning
+	if decision := admission.DecideAdmission(evidence); decision.Action.IsStopping() {
+		return stopError{decision}
+	}
+	return nil
+}
+
+func advanceWithoutLeader(r *Replica) error {
+	_, err := r.advanceAdmission(admission.FloorReportDelay)
+	return err
+}
+
+func getExclusion(err error) *clusterpb.ReplicaExclusion {
+	stop, _ := errors.AsType[stopError](err)
+	return stop.Exclusion
+}
+
+func isOldLog(err error) bool   { return getExclusion(err) != nil && !isDiverged(err) }
+func isDiverged(err error) bool { return getExclusion(err).GetDiverged() }
 
 func requireWaitReason(t *testing.T, r *Replica, expectedText string) {
 	t.Helper()
@@ -58,8 +84,9 @@ func TestUnprovenLogNeedsEveryVoterOrAnIndependentLeader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, _ := newUnprovenReplica(t, uint64(len(test.answers)+1))
-			r.control.isChecked.Store(!test.isControlDown)
-			r.control.hasCallEnded.Store(true)
+			if r.peers.recordControlAnswer(nil, 0); test.isControlDown {
+				r.peers.metadata.UncheckedStart = r.getLogState()
+			}
 			setPeerAnswers(r, test.answers...)
 			requireWaitReason(t, r, test.expectedReason)
 		})
@@ -76,9 +103,9 @@ func TestUnprovenLogIsProvenOnlyAtItsVoteFloor(t *testing.T) {
 	}
 	for index := uint64(2); index <= 3; index++ {
 		requireNoError(t, r.log.Append(nil, []*raftpb.Entry{{Index: new(index), Term: new(uint64(7))}}))
-		requireNoError(t, r.completeProof(floorReportDelay))
+		requireNoError(t, advanceWithoutLeader(r))
 		status, isExpected := r.GetStatus(), index == 3
-		if r.proof.isProven.Load() != isExpected || (status.DurableIndex > 0) != isExpected ||
+		if r.isLogProven() != isExpected || (status.DurableIndex > 0) != isExpected ||
 			strings.Contains(status.Node.FenceReason, "entries of node 2") == isExpected {
 			t.Errorf("at index %d, the status is %v; expected a proven log: %t", index, status, isExpected)
 		}
@@ -99,7 +126,7 @@ func TestOnlyRestoreInProgressWaivesTheProof(t *testing.T) {
 		if !isInProgress {
 			requireWaitReason(t, r, "node 3 is down")
 		} else if requireWaitReason(t, r, ""); !r.isBelowVoteFloor(9, 3) {
-			t.Errorf("the vote floor is %v; expected the log of node 3, which ran at the acceptance", r.proof.voteFloor)
+			t.Errorf("the vote floor is %v; expected the log of node 3, which ran at the acceptance", r.peers.getFindings().VoteFloor)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 )
 
 const (
@@ -224,8 +225,8 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 	case raftpb.MsgHeartbeat:
 		// A leader sends only a commit index that this replica has acknowledged. raft panics if the log lacks it.
 		if lastIndex, _ := l.log.LastIndex(); message.GetCommit() > lastIndex {
-			return fmt.Errorf("%w: it acknowledged index %d and its log ends at %d",
-				errLostState, message.GetCommit(), lastIndex)
+			return stopError{admission.ExcludeOldLog(
+				fmt.Sprintf("it acknowledged index %d and its log ends at %d", message.GetCommit(), lastIndex))}
 		}
 	case raftpb.MsgAppResp, raftpb.MsgVoteResp:
 		// A replica sends these only after its term and vote are durable.

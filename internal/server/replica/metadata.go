@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 )
@@ -17,37 +18,34 @@ const metadataFormatVersion = 1
 func (r *Replica) getLogDirectory() string { return r.config.FS.PathJoin(r.config.Directory, "log") }
 
 // openLog opens the log and returns its metadata. An empty log, or one without a manifest, gets a new replica ID.
-func (r *Replica) openLog() (*clusterpb.ReplicaMetadata, error) {
-	var err error
+func (r *Replica) openLog() (metadata *clusterpb.ReplicaMetadata, proof admission.Proof, err error) {
 	r.log, err = raftlog.Open(r.config.FS, r.getLogDirectory())
 	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		r.logger.Error("the Raft log is corrupt; the node will repair it, or join its group as a new replica", "error", err)
 		err = r.openDamagedLog(err)
 	}
 	if err != nil {
-		return nil, err
+		return nil, proof, err
 	}
-	metadata := &clusterpb.ReplicaMetadata{
+	metadata = &clusterpb.ReplicaMetadata{
 		FormatVersion: metadataFormatVersion, ReplicaId: newReplicaID(r.config.NodeID),
 	}
 	data := r.log.GetMetadata()
-	// The control group has no record of its own replicas, or of a replica ID that was drawn just now.
-	r.control.isChecked.Store(r.config.GetGroupProgress == nil || data == nil)
-	if data == nil {
+	if r.isLogNew = data == nil; r.isLogNew {
 		advanceLogGeneration(metadata)
 		metadata.SyncMarkerPath = []byte(r.config.SyncMarker.GetPath())
-		r.proof.isProven.Store(true)
+		proof.IsProven = true
 		err = writeMetadata(r.log, metadata)
 	} else if err = proto.Unmarshal(data, metadata); err == nil && metadata.FormatVersion != metadataFormatVersion {
 		err = fmt.Errorf("replica metadata has format version %d; this binary reads version %d",
 			metadata.FormatVersion, metadataFormatVersion)
 	} else if err == nil && r.logDamage == nil {
-		err = r.classifyOpenedLog(metadata)
+		proof, err = r.classifyOpenedLog(metadata)
 	}
 	if err != nil {
-		return nil, errors.Join(err, r.log.Close())
+		return nil, proof, errors.Join(err, r.log.Close())
 	}
-	return metadata, nil
+	return metadata, proof, nil
 }
 
 // openDamagedLog opens the log read-only, or replaces it if not even its replica ID is left.

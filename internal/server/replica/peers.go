@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
@@ -67,32 +69,32 @@ type peerSet struct {
 	// restoreCount is that of metadata. It is constant: a replica adopts a higher one by being opened again.
 	restoreCount uint64
 	seeds        []*clusterpb.Member
+	// startID is admission.Evidence.StartID.
+	startID uint64
 
 	mutex sync.RWMutex
-	// highestRestoreCount is the highest that a peer or the control group has reported.
-	highestRestoreCount        uint64
-	isForcedRecoveryInProgress bool
-	restoredNodeIDs            []uint64
+	// findings has all admission evidence that is in neither metadata nor peers.
+	findings admission.Findings
+	// controlAnsweredAt is the time of findings.Control.Progress.
+	controlAnsweredAt time.Time
 	// metadata is what the replica stores with its log. Its members are the newest heard of, or the seeds.
 	metadata *clusterpb.ReplicaMetadata
 	// membersPosition is the latest committed entry known to have those members; nil for the seeds. It is immutable.
 	// Positions are ordered by term first, so the history after a restore supersedes the abandoned one.
 	membersPosition *clusterpb.LogPosition
-	// hasForgottenGroup is set by resetMembershipToSeeds.
-	hasForgottenGroup bool
 	// addresses also keeps the nodes that have left members, because the local log can be behind.
 	addresses map[uint64]clusterpb.PeerAddress
 	peers     map[uint64]*peer
 }
 
-func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
+func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata, proof admission.Proof) *peerSet {
 	if metadata.AcknowledgedStates == nil {
 		metadata.AcknowledgedStates = map[uint64]*clusterpb.AcknowledgedState{}
 	}
 	p := &peerSet{
 		nodeID: config.NodeID, group: config.Group, pool: config.Pool, budget: config.Budget, logger: config.Logger,
-		restoreCount: metadata.RestoreCount,
-		metadata:     metadata, addresses: map[uint64]clusterpb.PeerAddress{}, peers: map[uint64]*peer{},
+		restoreCount: metadata.RestoreCount, startID: max(1, rand.Uint64()), findings: admission.Findings{Proof: proof},
+		metadata: metadata, addresses: map[uint64]clusterpb.PeerAddress{}, peers: map[uint64]*peer{},
 	}
 	for _, seed := range config.Seeds {
 		p.seeds = append(p.seeds, &clusterpb.Member{NodeId: seed.Id, Address: seed.Address})
@@ -110,7 +112,7 @@ func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata) *peerSet {
 func (p *peerSet) observeMembers(members []*clusterpb.Member, position *clusterpb.LogPosition) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(members) == 0 || comparePositions(position, p.membersPosition) < 0 {
+	if len(members) == 0 || admission.ComparePositions(position, p.membersPosition) < 0 {
 		return
 	}
 	p.membersPosition = position
@@ -273,7 +275,7 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 			other.NodeId, other.Group, p.nodeID, p.group)
 	}
 	p.mutex.RLock()
-	incarnation, otherIncarnation := getIncarnation(p.metadata.InitialMembers), getIncarnation(other.InitialMembers)
+	incarnation, otherIncarnation := admission.GetIncarnation(p.metadata.InitialMembers), admission.GetIncarnation(other.InitialMembers)
 	p.mutex.RUnlock()
 	if incarnation != 0 && otherIncarnation != 0 && incarnation != otherIncarnation {
 		return bulkmoverpb.NewInvalid("the disk of node %d or %d is from before a rebuild of group %d",
@@ -283,13 +285,13 @@ func (p *peerSet) mergeStatus(other *clusterpb.ReplicaStatus) error {
 		metadata.UnprovenStartId = max(metadata.UnprovenStartId, other.UnprovenStartId)
 	})
 	// An accepted restore invalidates all earlier knowledge, so only replicas with equal restore counts share any.
-	if !isUninitialized(other) {
+	if !admission.IsUninitialized(other) {
 		p.observeRestoreCount(other.RestoreCount, other.RestoreInProgress, other.RestoredNodeIds...)
 	}
 	if other.RestoreCount != p.restoreCount {
 		return nil
 	}
-	if !p.isFromForgottenGroup(other) {
+	if findings := p.getFindings(); !findings.IsFromForgottenGroup(other) {
 		p.observeMembers(other.NewestMembers, other.NewestMembersPosition)
 	}
 	p.budget.ObservePeer(other.NodeId, other.LeaderNodeId == other.NodeId, other.Pacing)
@@ -312,10 +314,7 @@ func (p *peerSet) recordAcknowledgedState(replicaID uint64, seen *clusterpb.Ackn
 		acknowledged = &clusterpb.AcknowledgedState{}
 		p.metadata.AcknowledgedStates[replicaID] = acknowledged
 	}
-	if seen.GetTerm() > acknowledged.Term || seen.GetTerm() == acknowledged.Term && acknowledged.Vote == 0 {
-		acknowledged.Term, acknowledged.Vote = seen.GetTerm(), seen.GetVote()
-	}
-	acknowledged.MatchIndex = max(acknowledged.MatchIndex, seen.GetMatchIndex())
+	admission.RaiseAcknowledgedState(acknowledged, seen)
 }
 
 func (p *peerSet) getReplicaID() uint64 {
@@ -328,6 +327,10 @@ func (p *peerSet) getReplicaID() uint64 {
 func (p *peerSet) getMetadata() *clusterpb.ReplicaMetadata {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.getMetadataLocked()
+}
+
+func (p *peerSet) getMetadataLocked() *clusterpb.ReplicaMetadata {
 	for replicaID := range p.metadata.AcknowledgedStates {
 		member := catalog.FindMember(p.metadata.Members, getNodeID(replicaID))
 		if p.membersPosition != nil && member.GetReplicaId() != replicaID && replicaID != p.metadata.ReplicaId {
@@ -349,5 +352,7 @@ func (r *Replica) ExchangeStatus(other *clusterpb.ReplicaStatus) (*clusterpb.Rep
 		return nil, err
 	}
 	r.observeRollback(other)
-	return r.GetStatus(), nil
+	answer := r.GetStatus()
+	answer.HeldToken = r.exchangeToken(other)
+	return answer, nil
 }

@@ -18,7 +18,7 @@ func (r *Replica) checkReady(own *clusterpb.ReplicaStatus) error {
 		return errors.New("the replica has not been admitted by its group")
 	case own.LeaderNodeId == 0:
 		return errors.New("the group has no leader that this node knows of")
-	case !r.proof.isProven.Load():
+	case !r.isLogProven():
 		return errors.New("the log has not caught up since the start of the host")
 	case !catalog.FindMember(own.Members, r.config.NodeID).GetVoter():
 		return errors.New("the node is not a voter yet")

@@ -25,6 +25,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/rpc/writelimit"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 	"github.com/porchester-graph/bulkmover/internal/server/scrub"
@@ -109,20 +110,25 @@ type Replica struct {
 	log    *raftlog.Log
 	// logDamage is the error for which the log was opened read-only, or nil.
 	logDamage error
+	// isLogNew is whether Open has created the log, and drawn its replica ID.
+	isLogNew bool
 	// isLogObsolete is set once the group has admitted a new replica ID. Close then discards the log.
 	isLogObsolete bool
 	// moves holds the catalog and the stores.
 	moves    *move.Replica
 	scrubber *scrub.Scrubber
 	peers    *peerSet
-	control  controlRecord
-	proof    logValidationState
+	holder   tokenHolder
 	sender   *transport.RaftSender
 
 	// stopped is closed when the Raft loop has ended or will never start.
 	stopped    *notify.Latch
 	isRunning  atomic.Bool
 	leadership atomic.Pointer[Leadership]
+	// decision is the latest of package admission, and is never nil.
+	decision atomic.Pointer[admission.Decision]
+	// hasDetectedRollback is set once this replica, as the leader, has contradicted the control group's record.
+	hasDetectedRollback atomic.Bool
 	// truncatedIndex is this process's latest truncation; a restored snapshot does not count.
 	truncatedIndex atomic.Uint64
 	// peerLogBytes estimates how much of the log through truncatedIndex a peer still holds; see getPeerLogBytes.
@@ -184,15 +190,17 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.leadership.Store(&Leadership{})
 	r.disk.Store(&diskSpace{})
+	r.decision.Store(&admission.Decision{})
+	r.holder.tokens = admission.TokenTable{}
 	if err := durablefs.CreateDirectory(config.FS, r.getStoresDirectory()); err != nil {
 		return nil, err
 	}
-	metadata, err := r.openLog()
+	metadata, proof, err := r.openLog()
 	if err != nil {
 		return nil, err
 	}
 	r.log.SetCacheLimit(uint64(config.Resources.LogCacheBytes))
-	r.peers = newPeerSet(config, metadata)
+	r.peers = newPeerSet(config, metadata, proof)
 	r.sender = transport.NewRaftSender(config.Pool, r.Deliver, r.reportSendFailure)
 	moveConfig := r.newMoveConfig()
 	r.moves = move.New(moveConfig)
@@ -230,9 +238,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	if err := r.replaceLostTerm(); err != nil {
 		return err
 	}
-	if err := r.recordStart(); err != nil {
-		return err
-	}
+	r.recordStart()
 	ctx, cancel := context.WithCancel(ctx)
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
@@ -248,7 +254,12 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.leadership.Store(&Leadership{})
 	r.stopped.Close()
 	r.moves.NotifyChange()
-	return r.runExcluded(ctx, err)
+	if errors.Is(err, context.Canceled) {
+		cancel()
+		exchanges.Wait()
+		r.storeShutdownToken(context.WithoutCancel(ctx))
+	}
+	return r.handleStop(ctx, err)
 }
 
 func (r *Replica) runAdmitted(ctx context.Context) error {
@@ -261,7 +272,7 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return raftLoop.run(ctx) })
 	workers.Go(func() error { return raftLoop.appender.run(ctx) })
 	workers.Go(func() error { return (&truncator{replica: r}).run(ctx) })
-	workers.Go(func() error { return r.runLostStateChecks(ctx) })
+	workers.Go(func() error { return r.runAdmissionChecks(ctx) })
 	workers.Go(func() error { return notify.RunPeriodically(ctx, exchangeInterval, r.checkCatalog) })
 	workers.Go(func() error { return r.runLeaderTasks(ctx) })
 	workers.Go(func() error { return r.runLeadershipRule(ctx) })
@@ -329,11 +340,11 @@ func (r *Replica) newRedirect(nodeID uint64) error {
 	if route.LeaderAddress != "" {
 		message = fmt.Sprintf("node %d does not serve this request; send it to %s",
 			r.config.NodeID, route.LeaderAddress)
-	} else if reason := r.control.admissionWaitReason.Load(); reason != nil {
-		message += "; that node is fenced: " + *reason
+	} else if reason := r.getReportedWait(); reason != "" {
+		message += "; that node is fenced: " + reason
 	}
 	return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_NOT_LEADER, route, "%s", message)
 }
 
 // getNodeID returns the node that a replica ID belongs to: its upper 32 bits.
-func getNodeID(replicaID uint64) uint64 { return replicaID >> 32 }
+func getNodeID(replicaID uint64) uint64 { return admission.GetNodeID(replicaID) }

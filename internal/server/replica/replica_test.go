@@ -91,7 +91,7 @@ func TestAcknowledgedStateExposesOldLog(t *testing.T) {
 			},
 		})
 		requireNoError(t, err)
-		if err := r.checkLostState(); errors.Is(err, errLostState) != test.isLost {
+		if err := checkRunningLog(r); isOldLog(err) != test.isLost {
 			t.Errorf("%s: the check returns %v; expected lost state: %t", name, err, test.isLost)
 		}
 	}
@@ -105,8 +105,8 @@ func TestRetiredReplicaIDIsLostState(t *testing.T) {
 		NodeId: 2, NewestMembers: members, NewestMembersPosition: &clusterpb.LogPosition{Index: 9, Term: 2},
 	})
 	requireNoError(t, err)
-	if err := r.checkLostState(); !errors.Is(err, errLostState) {
-		t.Errorf("the check returns %v; expected %v", err, errLostState)
+	if err := checkRunningLog(r); !isOldLog(err) {
+		t.Errorf("the check returns %v; expected an old log", err)
 	}
 }
 
@@ -175,8 +175,8 @@ func TestHeartbeatPastTheLogIsLostState(t *testing.T) {
 	raftLoop, err := newLoop(r)
 	requireNoError(t, err)
 	r.messages <- newMessageFromLeader(raftpb.MsgHeartbeat, 2)
-	if err := <-startLoop(t, raftLoop); !errors.Is(err, errLostState) {
-		t.Errorf("the loop returns %v; expected %v", err, errLostState)
+	if err := <-startLoop(t, raftLoop); !isOldLog(err) {
+		t.Errorf("the loop returns %v; expected an old log", err)
 	}
 }
 
@@ -199,8 +199,8 @@ func TestUnreadableLogReopensTheReplica(t *testing.T) {
 	})
 	requireNoError(t, err)
 	err = <-startLoop(t, raftLoop)
-	if !errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errLostState) ||
-		!errors.Is(r.runExcluded(t.Context(), err), ErrReopen) {
+	if !errors.Is(err, raftlog.ErrCorrupt) || isOldLog(err) ||
+		!errors.Is(r.handleStop(t.Context(), err), ErrReopen) {
 		t.Errorf("the loop returns %v; expected a read error that reopens the replica", err)
 	}
 }

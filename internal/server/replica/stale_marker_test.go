@@ -24,9 +24,9 @@ func openTestMarker(t *testing.T, dataDirectory string) *syncmarker.Marker {
 func newMarkedReplica(t *testing.T, dataDirectory string) (r *Replica, image *vfs.MemFS) {
 	r, fs := newTestReplica(t, newVoters(3))
 	r.config.SyncMarker, r.config.LogOrigin = openTestMarker(t, dataDirectory), raftlog.GetOrigin(dataDirectory)
-	r.proof.isProven.Store(false)
+	markLogUnproven(r)
 	requireNoError(t, r.markLogProven())
-	if r, fs = reopenAfterCrash(t, r, fs); !r.proof.isProven.Load() {
+	if r, fs = reopenAfterCrash(t, r, fs); !r.isLogProven() {
 		t.Fatal("the log is unproven after a restart")
 	}
 	requireNoError(t, r.saveMetadata())
@@ -42,7 +42,7 @@ func TestMarkerProvesNoImageOnceItsLogHasRunWithoutIt(t *testing.T) {
 		requireNoError(t, r.markLogProven())
 
 		r.config.SyncMarker = openTestMarker(t, dataDirectory)
-		if r, _ = reopenAfterCrash(t, r, image); r.proof.isProven.Load() {
+		if r, _ = reopenAfterCrash(t, r, image); r.isLogProven() {
 			t.Errorf("the first marker proves an image from before a run with %s", name)
 		}
 	}
@@ -53,7 +53,7 @@ func TestMarkerProvesNoFileCopy(t *testing.T) {
 	r, disk := newMarkedReplica(t, dataDirectory)
 	requireNoError(t, os.WriteFile(filepath.Join(dataDirectory, raftlog.OriginName), []byte("the ID of another file"), 0o600))
 	for startCount := range 2 {
-		if r, disk = reopenAfterCrash(t, r, disk); r.proof.isProven.Load() || !r.GetStatus().IsLogCopied {
+		if r, disk = reopenAfterCrash(t, r, disk); r.isLogProven() || !r.GetStatus().IsLogCopied {
 			t.Fatalf("after %d starts, the log is proven or counts as the original", startCount)
 		}
 	}
@@ -72,7 +72,7 @@ func TestOldImageThatGrowsWithoutItsMarkerStaysUnproven(t *testing.T) {
 		requireNoError(t, r.saveMetadata())
 	}
 	requireNoError(t, marker.WritePosition(position))
-	if r, _ = reopenAfterCrash(t, r, image); r.proof.isProven.Load() {
+	if r, _ = reopenAfterCrash(t, r, image); r.isLogProven() {
 		t.Error("the marker proves an image that lacks a synced record")
 	}
 }

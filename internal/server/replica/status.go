@@ -10,6 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/buildinfo"
 	"github.com/porchester-graph/bulkmover/internal/base/processusage"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 	"github.com/porchester-graph/bulkmover/internal/server/leadership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -54,13 +55,14 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	hardState, _, _ := r.log.InitialState() // It cannot fail.
 	status.Term = hardState.GetTerm()
 	status.NewestMembers, status.NewestMembersPosition = r.peers.getNewestMembers()
-	status.IsLogCopied, status.HasDetectedRollback = r.proof.isCopied.Load(), r.control.hasDetectedRollback.Load()
+	findings := r.peers.getFindings()
+	status.IsLogCopied, status.HasDetectedRollback = findings.Proof.IsCopied, r.hasDetectedRollback.Load()
 	status.Fenced, status.RestoreInProgress = metadata.Fence != nil, metadata.AcceptedRecovery != nil
-	if reason := r.control.admissionWaitReason.Load(); reason != nil {
-		status.Node.FenceReason = *reason
+	if status.Node.FenceReason = r.getReportedWait(); findings.IsSpendingToken {
+		status.SpenderStartId = r.peers.startID
 	}
 	// These stores can belong to another history, so no log may be truncated on their account.
-	if status.Fenced || !r.proof.isProven.Load() {
+	if status.Fenced || !findings.Proof.IsProven {
 		status.DurableIndex, status.TruncatedIndex = 0, 0
 	}
 	return status
@@ -86,7 +88,7 @@ func (r *Replica) DescribeGroup() *bulkmoverpb.GroupStatus {
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { group.RestoreCount = current.GetRestoreCount() })
 	own := r.GetStatus()
 	group.Nodes, group.CommittedIndex = r.describeMembers(own), own.AppliedIndex
-	group.Incarnation = getIncarnation(own.InitialMembers)
+	group.Incarnation = admission.GetIncarnation(own.InitialMembers)
 	return group
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
 )
 
@@ -16,14 +17,14 @@ import (
 // entry, so Raft's invariants hold as after a delayed append. See journal/bug-longest-log-blocks-election.md.
 
 // floorFetchDelay is how long a group may lack a leader before that fetch.
-const floorFetchDelay = floorReportDelay / 2
+const floorFetchDelay = admission.FloorReportDelay / 2
 
 // errVoteFloorFetchable ends the Raft loop, which is otherwise the only writer of entries.
 var errVoteFloorFetchable = errors.New("a peer has the entries through the vote floor")
 
 // checkVoteFloorFetch returns errVoteFloorFetchable if fetchThroughVoteFloor is due, and would make progress.
 func (r *Replica) checkVoteFloorFetch(ctx context.Context, leaderlessDuration time.Duration) error {
-	if leaderlessDuration >= floorFetchDelay && !r.proof.isProven.Load() && len(r.fetchNextFloorEntries(ctx)) > 0 {
+	if leaderlessDuration >= floorFetchDelay && !r.isLogProven() && len(r.fetchNextFloorEntries(ctx)) > 0 {
 		return errVoteFloorFetchable
 	}
 	return nil
@@ -31,7 +32,7 @@ func (r *Replica) checkVoteFloorFetch(ctx context.Context, leaderlessDuration ti
 
 // fetchNextFloorEntries returns entries that follow the log's last. It returns none at the vote floor, or on a failure.
 func (r *Replica) fetchNextFloorEntries(ctx context.Context) []*raftpb.Entry {
-	floor := r.proof.voteFloor
+	floor := r.peers.getFindings().VoteFloor
 	index, term := r.log.GetLastPosition()
 	known := r.peers.getPeer(floor.GetNodeId())
 	if !r.isBelowVoteFloor(index, term) || index == 0 || !known.isLive || known.status.Fenced ||
@@ -48,11 +49,15 @@ func (r *Replica) fetchNextFloorEntries(ctx context.Context) []*raftpb.Entry {
 
 // fetchThroughVoteFloor follows the end of the Raft loop. It extends the log as far as it can, and returns ErrReopen.
 func (r *Replica) fetchThroughVoteFloor(ctx context.Context) error {
-	r.logger.Warn("fetching the last log entries of a node that has not been elected", "peer", r.proof.voteFloor.NodeId)
+	r.logger.Warn("fetching the last log entries of a node that has not been elected", "peer", r.peers.getFindings().VoteFloor.NodeId)
 	for entries := r.fetchNextFloorEntries(ctx); len(entries) > 0; entries = r.fetchNextFloorEntries(ctx) {
 		if err := r.log.Append(nil, entries); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(r.completeProof(0), ErrReopen)
+	// That marks the log as proven if it has reached the floor. The next start repeats any other finding.
+	if _, err := r.advanceAdmission(0); err != nil && !errors.As(err, &stopError{}) {
+		return err
+	}
+	return cmp.Or(r.saveMetadata(), ErrReopen)
 }

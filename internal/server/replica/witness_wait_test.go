@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -11,18 +10,17 @@ import (
 func TestOnlyTheControlGroupOrAnOperatorEndsTheWaitForAWitness(t *testing.T) {
 	t.Parallel()
 	r, _ := newTestReplica(t, []*clusterpb.Member{{NodeId: 1, ReplicaId: getTestReplicaID(1), Voter: true}})
-	r.proof.isProven.Store(false)
-	r.control.progress.Store(&clusterpb.GroupProgress{AwaitedGroups: []uint64{2, 3}})
+	markLogUnproven(r)
+	r.peers.recordControlAnswer(&clusterpb.GroupProgress{AwaitedGroups: []uint64{2, 3}}, 0)
 	for expectedText, answeredAt := range map[string]time.Time{
 		"'bulkmover group accept-restore 0 --yes --lost-groups 2,3'": time.Now().Add(time.Hour),
 		"the control group does not answer":                          time.Now().Add(-time.Hour),
 	} {
-		r.control.answeredAt.Store(&answeredAt)
-		if reason := r.checkUnprovenLog(peerAnswers{}); !strings.Contains(reason, expectedText) {
-			t.Errorf("after an answer at %v, the wait reason is %q; expected %q", answeredAt, reason, expectedText)
-		}
+		r.peers.controlAnsweredAt = answeredAt
+		requireWaitReason(t, r, expectedText)
 	}
-	if !r.WaiveControlCheck() || r.checkUnprovenLog(peerAnswers{}) != "" {
+	if !r.WaiveControlCheck() {
 		t.Error("an operator cannot end the wait")
 	}
+	requireWaitReason(t, r, "")
 }

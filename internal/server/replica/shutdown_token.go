@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/admission"
+)
+
+// tokenHolder keeps the shutdown tokens of the replica's peers. See package admission.
+type tokenHolder struct {
+	mutex  sync.Mutex
+	tokens admission.TokenTable
+	// isShuttingDown refuses offers. A token would end with this process, and its node would wait for this one in vain.
+	isShuttingDown bool
+}
+
+// BeginShutdown announces that the context of Run is about to end because the node is being stopped.
+func (r *Replica) BeginShutdown() {
+	r.holder.mutex.Lock()
+	defer r.holder.mutex.Unlock()
+	r.holder.isShuttingDown = true
+}
+
+// exchangeToken returns the held_token of the answer to request.
+func (r *Replica) exchangeToken(request *clusterpb.ReplicaStatus) *clusterpb.HeldToken {
+	r.holder.mutex.Lock()
+	defer r.holder.mutex.Unlock()
+	if request.OfferedToken != nil && (r.holder.isShuttingDown || !r.IsRunning()) {
+		return nil
+	}
+	return r.holder.tokens.Exchange(request, r.listSettledVoters)
+}
+
+// listSettledVoters returns the replica IDs of the catalog's voters, or nil if the log can have a later change of members.
+func (r *Replica) listSettledVoters() []uint64 {
+	r.appliedMutex.RLock()
+	members, index := r.GetMembers(), r.appliedIndex
+	r.appliedMutex.RUnlock()
+	for lastIndex, _ := r.log.GetLastPosition(); index < lastIndex; {
+		entries, err := r.log.Entries(index+1, lastIndex+1, maxCommittedBytes)
+		if err != nil || slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }) {
+			return nil
+		}
+		index += uint64(len(entries))
+	}
+	return admission.ListVoterIDs(members)
+}
+
+// storeShutdownToken follows a clean end of the Raft loop and of the exchanges of status. Without a token the next start
+// needs more of its peers, so no failure is an error.
+func (r *Replica) storeShutdownToken(ctx context.Context) {
+	if r.GetClusterVersion() < clusterpb.ClusterVersion5 || r.peers.getFindings().Phase != admission.PhaseRunning {
+		return
+	}
+	r.peers.exchangeWithRecentPeers(ctx, r.GetStatus())
+	token := admission.NewShutdownToken(r.collectEvidence())
+	if token == nil || !slices.Equal(token.VoterIds, r.listSettledVoters()) {
+		return
+	}
+	offer := r.GetStatus()
+	offer.OfferedToken = token
+	r.peers.exchangeWithRecentPeers(ctx, offer)
+	if evidence := r.collectEvidence(); !evidence.IsTokenHeld(token) {
+		return
+	}
+	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ShutdownToken = token })
+	if err := r.saveMetadata(); err != nil {
+		r.logger.Warn("cannot store the shutdown token", "error", err)
+		return
+	}
+	r.logger.Info("stored a shutdown token, because a voter is absent; keep the other nodes running until this one is back")
+}
+
+// exchangeWithRecentPeers makes one exchange with each member that has answered lately. run must have returned.
+func (p *peerSet) exchangeWithRecentPeers(ctx context.Context, own *clusterpb.ReplicaStatus) {
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	nodes := p.listOtherNodes()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, node := range nodes {
+		// The end of run's context has failed any exchange in progress, so isLive is no guide at first.
+		if known := p.peers[node.Id]; known != nil && time.Since(known.answeredAt) < runningPeerAge && (known.isLive || own.OfferedToken == nil) {
+			exchanges.Go(func() { p.exchange(ctx, node, known, own) })
+		}
+	}
+}
