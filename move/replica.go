@@ -236,6 +236,7 @@ func (r *Replica) applyCommand(entry Entry, now time.Time) {
 	queued := storemachine.Entry{
 		Index: entry.Index, Command: entry.Command, SizeBytes: int32(entry.SizeBytes),
 		RetainChanges: now.UnixMilli() < effect.RetainChangesUntilUnixMs,
+		HoldsChanges:  now.UnixMilli() < effect.HoldChangesUntilUnixMs,
 	}
 	if isWrite && entry.Done != nil {
 		queued.Done = func(write storemachine.WriteResult, err error) {

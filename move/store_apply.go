@@ -56,7 +56,7 @@ func (c *StoreReplica) applyWrites(store Store, entries []storemachine.Entry) er
 	for position, entry := range entries {
 		writes[position] = IndexedWrite{Index: entry.Index, Write: entry.Command.GetWrite()}
 	}
-	store.SetRetainChanges(entries[len(entries)-1].RetainChanges || c.isExportingRepair())
+	store.SetRetainChanges(c.needsRetainedChanges(store, entries[len(entries)-1]))
 	results, err := store.ApplyWrites(writes)
 	if c.isAwaitingVerification() {
 		c.withMachine((*storemachine.Machine).ReleaseWriters) // A result is a read: it tells whether a condition was met.
@@ -68,7 +68,7 @@ func (c *StoreReplica) applyWrites(store Store, entries []storemachine.Entry) er
 }
 
 func (c *StoreReplica) applyCommand(store Store, entry storemachine.Entry) error {
-	store.SetRetainChanges(entry.RetainChanges || c.isExportingRepair())
+	store.SetRetainChanges(c.needsRetainedChanges(store, entry))
 	switch kind := entry.Command.Kind.(type) {
 	case *clusterpb.Command_Ingest:
 		return c.applyIngest(store, entry.Index, kind.Ingest)

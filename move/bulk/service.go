@@ -90,7 +90,15 @@ func (s *Service) Close() {
 func (s *Service) StageFile(
 	ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64,
 ) error {
-	open := func() (io.ReadCloser, error) { return s.startDownload(ctx, request, arrivedBytes), nil }
+	open := func() (io.ReadCloser, error) {
+		// The holder of an upload is also one of its receivers. Only a download obeys the operator's limit.
+		if request.Holder.Decode() == s.config.Address && request.MaxBytesPerSecond == 0 {
+			if held, isHeld := s.OpenFile(request.File); isHeld {
+				return held, nil
+			}
+		}
+		return s.startDownload(ctx, request, arrivedBytes), nil
+	}
 	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
 	if request.IsForwarded {
 		s.forwarding.offered.Broadcast() // A receiver that has come after the download reads the staged file.

@@ -41,6 +41,8 @@ type Effect struct {
 	// RetainChangesUntilUnixMs is the time until which the store's change index has its larger
 	// limit, because a move or the reversal of one needs it.
 	RetainChangesUntilUnixMs int64
+	// HoldChangesUntilUnixMs is the time until which a backup needs that limit.
+	HoldChangesUntilUnixMs int64
 	// RemovedStoreID is a store that no longer exists; 0 if none.
 	RemovedStoreID uint64
 }
@@ -103,24 +105,25 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 	}
 	c.recordOrigin(command)
 	if effect.IsStoreCommand {
-		effect.RetainChangesUntilUnixMs = c.recordStoreCommand(effect.StoreID, index)
+		effect.RetainChangesUntilUnixMs, effect.HoldChangesUntilUnixMs = c.recordStoreCommand(effect.StoreID, index)
 	}
 	if effect.SecondStoreID != 0 {
-		effect.RetainChangesUntilUnixMs = max(effect.RetainChangesUntilUnixMs, c.recordStoreCommand(effect.SecondStoreID, index))
+		retainUntilUnixMs, _ := c.recordStoreCommand(effect.SecondStoreID, index)
+		effect.RetainChangesUntilUnixMs = max(effect.RetainChangesUntilUnixMs, retainUntilUnixMs)
 	}
 	c.removeStoreRecord(effect.RemovedStoreID)
 	return effect, nil
 }
 
-// recordStoreCommand makes index the last one of store id, and returns that store's Effect.RetainChangesUntilUnixMs.
-func (c *Catalog) recordStoreCommand(id, index uint64) int64 {
+// recordStoreCommand makes index the last one of store id, and returns that store's times for the Effect.
+func (c *Catalog) recordStoreCommand(id, index uint64) (retainUntilUnixMs, holdUntilUnixMs int64) {
 	store := c.state.Stores[id]
 	store.LastIndex = index
 	record := c.state.Partitions[store.Partition]
 	if record.State == Incoming || record.OutgoingMoveId != 0 {
-		return math.MaxInt64
+		return math.MaxInt64, 0
 	}
-	return record.Incoming.GetRetainChangesUntilUnixMs()
+	return record.Incoming.GetRetainChangesUntilUnixMs(), record.HoldChangesUntilUnixMs
 }
 
 func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Effect, error) {
@@ -136,6 +139,8 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 		}
 		owned, err := resolve(kind.VerifyPartition.GetPartition())
 		return Effect{StoreID: owned.StoreID, IsStoreCommand: true}, err
+	case *clusterpb.Command_HoldChanges:
+		return c.holdChanges(kind.HoldChanges)
 	case *clusterpb.Command_SampleDigests:
 		return Effect{}, nil
 	case *clusterpb.Command_CreatePartition:

@@ -33,8 +33,8 @@ type Entry struct {
 	// Command is nil if the host saves its memory, and reads it from the log again.
 	Command   *clusterpb.Command
 	SizeBytes int32
-	// RetainChanges selects the larger change index limit.
-	RetainChanges bool
+	// RetainChanges selects the larger change index limit for a move, and HoldsChanges for a backup.
+	RetainChanges, HoldsChanges bool
 	// Done, if set, receives the result of a write once. It must not block or call the machine.
 	Done func(WriteResult, error)
 }

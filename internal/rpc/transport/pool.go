@@ -26,6 +26,8 @@ const (
 	ClassControl
 	// classRaftAppend carries log entries and snapshots.
 	classRaftAppend
+	// ClassFiles carries the files of a backup or a restore.
+	ClassFiles
 )
 
 const (

@@ -109,7 +109,7 @@ func getRequiredRole(method string) security.Role {
 	case "bulkmover.v1.KV", "bulkmover.v1.Directory", "grpc.health.v1.Health",
 		"grpc.reflection.v1.ServerReflection", "grpc.reflection.v1alpha.ServerReflection":
 		return security.RoleClient
-	case "bulkmover.v1.Admin":
+	case "bulkmover.v1.Admin", "bulkmover.cluster.v1.Backup":
 		return security.RoleAdmin
 	}
 	return security.RoleNode

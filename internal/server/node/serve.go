@@ -63,6 +63,8 @@ func (n *node) newClientServer(config transport.Config, healthServer *health.Ser
 	reflection.Register(controlLimiter)
 	// The peer marker selects only the receive window, so a caller with the node role need not send it.
 	n.registerPeerServices(server)
+	clustergrpc.RegisterBackupServer(server,
+		backupServer{Server: grpcpeer.Server{PeerService: n.replica.GetMoves().GetPeerService()}, node: n})
 	return server
 }
 

@@ -35,6 +35,7 @@ func (r *Replica) checkMoveSource(ctx context.Context, begin *clusterpb.BeginInc
 		switch registry := current.GetRegistry(); {
 		case registry != nil && len(incarnations) > 0 && incarnations[0] != strconv.FormatUint(registry.ControlIncarnation, 10):
 			refusal = bulkmoverpb.NewUnavailable("groups %d and %d belong to different control groups", sourceID, r.config.Group)
+		case begin.Source == nil: // The control group begins a restore.
 		case current.GetPartition(begin.Partition).GetHighestId() < begin.MoveId && registry.GetDataGroups()[sourceID] == nil:
 			refusal = bulkmoverpb.NewUnavailable("the control group has not told group %d of group %d", r.config.Group, sourceID)
 		}

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 // This file builds and reads transfer files without a store, as backups and bulk loads do.
@@ -124,14 +126,14 @@ func ScanExternalChunk(source io.ReaderAt, size int64, keyRange *clusterpb.KeyRa
 }
 
 // ComputeChunkSummary checks the file of a chunk with keyRange as ScanExternalChunk does, and returns the summary of its
-// records. It passes the size of each to onRecord, and ends with its error.
+// records.
 func ComputeChunkSummary(
-	source io.ReaderAt, size int64, keyRange *clusterpb.KeyRange, onRecord func(logicalBytes int) error,
+	ctx context.Context, content *move.Buffer, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
 ) (*clusterpb.Summary, error) {
 	var hasher digest.Hasher
-	summary := &clusterpb.Summary{}
-	return summary, ScanExternalChunk(source, size, keyRange, func(key, value []byte) error {
+	summary, meter := &clusterpb.Summary{}, &pacingMeter{ctx: ctx, pacer: pacer}
+	return summary, ScanExternalChunk(content, content.Size(), keyRange, func(key, value []byte) error {
 		hasher.HashRecord(key, value).AddTo(summary)
-		return onRecord(len(key) + len(value))
+		return meter.addBytes(len(key) + len(value))
 	})
 }

@@ -43,6 +43,7 @@ var permittedRoles = map[string][]string{
 	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": {"client", "admin", "node"},
 	"/bulkmover.v1.Admin/GetStatus":                                  {"monitor", "admin", "node"},
 	"/bulkmover.v1.Admin/CancelMove":                                 {"admin", "node"},
+	"/bulkmover.cluster.v1.Backup/WatchStore":                        {"admin", "node"},
 	"/bulkmover.cluster.v1.Peer/GetGroupStatus":                      {"node"},
 	"/bulkmover.cluster.v1.ProgressRecorder/GetGroupProgress":        {"node"},
 	"/bulkmover.cluster.v1.RaftTransport/Send":                       {"node"},
