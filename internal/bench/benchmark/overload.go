@@ -97,6 +97,8 @@ type NeighborResult struct {
 	WorstSecondRatio Number `json:"worst_second_ratio"`
 	RequestCount     uint64 `json:"request_count"`
 	FailureCount     uint64 `json:"failure_count"`
+	// SecondP99sMs has the p99 of each compared second, which tells an overload's onset from its steady state.
+	SecondP99sMs []Number `json:"second_p99s_ms"`
 }
 
 func (c *OverloadConfig) definePartition(index uint64, name string, shape workload.Shape, size uint64) (partition, error) {
@@ -231,6 +233,9 @@ func (r *OverloadReport) compareNeighbors(baselineEnd int64) {
 		}
 		_, worstP99 := findWorstWindow(stream.Latencies, r.StartSecond, r.EndSecond, 1, 1)
 		result.Ratio, result.WorstSecondRatio = result.P99Ms/result.BaselineP99Ms, worstP99/result.BaselineP99Ms
+		for second := r.StartSecond; second < r.EndSecond; second++ {
+			result.SecondP99sMs = append(result.SecondP99sMs, Number(stream.Latencies.SumRange(second, second+1).GetQuantile(0.99)))
+		}
 		r.Neighbors = append(r.Neighbors, result)
 	}
 }
@@ -246,6 +251,9 @@ func (r *OverloadReport) FormatText() string {
 		b.addLine("%ss\t%v\t%v\t%v\t%v\t%d of %d", n.Operation, n.BaselineP99Ms, n.P99Ms, n.Ratio, n.WorstSecondRatio,
 			n.FailureCount, n.RequestCount)
 		ratios, failureCount = append(ratios, n.Ratio), failureCount+n.FailureCount
+	}
+	for _, n := range r.Neighbors {
+		b.addLine("p99 of %ss by second, ms: %v", n.Operation, n.SecondP99sMs)
 	}
 	b.addLine("generator send delay p99 %v ms", r.SendDelayP99Ms)
 	b.addStreamErrors(r.Streams)
