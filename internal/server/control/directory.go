@@ -347,7 +347,7 @@ func (s *session) proposeUntilAnswered(entry *clusterpb.DirectoryEntry, owner *g
 			err = bulkmoverpb.NewUnavailable("the directory is unconfirmed")
 		}
 		if err == nil {
-			err = owner.proposeCommand(transport.AddExpectedHistory(s.ctx, history), command)
+			err = s.proposeInStart(transport.AddExpectedHistory(s.ctx, history), owner, command)
 		}
 		switch {
 		case err == nil:

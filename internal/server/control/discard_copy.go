@@ -39,7 +39,7 @@ func (a *orderedAction) discardCopy(ctx context.Context, request *bulkmoverpb.Di
 		return nil, err
 	}
 	discard := &clusterpb.DiscardQuarantined{Partition: request.Name, OperationId: incoming.GetId()}
-	if err := target.proposeCommand(ctx, &clusterpb.Command{Kind: &clusterpb.Command_DiscardQuarantined{DiscardQuarantined: discard}}); err != nil {
+	if err := a.proposeInStart(ctx, target, &clusterpb.Command{Kind: &clusterpb.Command_DiscardQuarantined{DiscardQuarantined: discard}}); err != nil {
 		return nil, convertWriteError(target.id, err)
 	}
 	return &bulkmoverpb.Empty{}, nil

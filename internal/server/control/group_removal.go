@@ -146,7 +146,7 @@ func (s *session) releaseSource(ctx context.Context, move *bulkmoverpb.Move) err
 	if err != nil {
 		return err
 	}
-	if err := source.proposeCommand(ctx, ownership.NewReleaseCommand(move.Id)); err != nil && !isRejected(err) {
+	if err := s.proposeInStart(ctx, source, ownership.NewReleaseCommand(move.Id)); err != nil && !isRejected(err) {
 		return convertWriteError(source.id, err)
 	}
 	return nil
@@ -177,7 +177,7 @@ func (s *session) checkAbortsDelivered(ctx context.Context, id uint64) error {
 			if spec, nodes := proto.CloneOf(outgoing.Spec), s.getNodes(destination); !nodelist.HasSameNodes(spec.Destination.Nodes, nodes) {
 				// No tracker follows an aborted move. The repeated command also repeats a failed update.
 				spec.Destination.Nodes, spec.Revision = nodes, spec.Revision+1
-				_ = source.proposeCommand(ctx, ownership.NewPutMoveCommand(spec))
+				_ = s.proposeInStart(ctx, source, ownership.NewPutMoveCommand(spec))
 			}
 			return bulkmoverpb.NewInvalid(
 				"group %d has not delivered the abort of move %d; repeat the command once group %d is available",

@@ -23,15 +23,15 @@ import (
 // A catalog that remembers more than maxAbsentNames names is reduced to half of that. A name takes up to 1 KiB.
 const maxAbsentNames = 10_000
 
-// compareInventory stores that inventory shows the records to be old, or else that target has confirmed them after the
-// unproven start with startID.
-func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory, startID uint64) error {
+// compareInventory stores that inventory shows the records to be old. Otherwise, if isFinal, it stores that target has
+// confirmed them after the unproven start with startID. isFinal means that target refuses the commands of earlier starts.
+func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory, startID uint64, isFinal bool) error {
 	if err := s.addUnknownGroups(inventory.GetRegistry()); err != nil {
 		return err
 	}
-	record := s.getGroupRecord(target)
-	if record.UnknownOperationId != 0 ||
-		ownership.HasReported(record, startID) && inventory.GetHighestOperationId() <= record.GetLastId() && !record.IsDeclaredLost {
+	record, foreignID := s.getGroupRecord(target), s.readControlStart().Origins.FindForeignOperation(inventory.GetLatestOrigin())
+	if record.UnknownOperationId != 0 || ownership.HasReported(record, startID) && !record.IsDeclaredLost &&
+		inventory.GetHighestOperationId() <= record.GetLastId() && foreignID == 0 {
 		return nil
 	}
 	otherControlNodes := s.findOtherControlGroup(inventory.GetRegistry())
@@ -39,8 +39,8 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 	target.otherControlNodes = otherControlNodes
 	s.mutex.Unlock()
 	return s.runTransaction(func(changes *changeSet) error {
-		unknownID := cmp.Or(target.record.UnknownOperationId, s.getRecordsView().FindUnknownOperation(target.record, inventory))
-		if s.removedGroupIDs[target.id] || unknownID == 0 && len(otherControlNodes) > 0 {
+		unknownID := cmp.Or(target.record.UnknownOperationId, s.getRecordsView().FindUnknownOperation(target.record, inventory), foreignID)
+		if s.removedGroupIDs[target.id] || unknownID == 0 && (len(otherControlNodes) > 0 || !isFinal) {
 			return nil
 		}
 		edited := changes.EditGroup(target.record)
@@ -54,9 +54,9 @@ func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupIn
 	})
 }
 
-// resumeStartedMoves tracks each queued move that the source with inventory has already started. It requires mutex.
+// resumeStartedMoves tracks each queued move that has already reached the group with inventory. It requires mutex.
 func (s *session) resumeStartedMoves(changes *changeSet, inventory *bulkmoverpb.GroupInventory) {
-	for _, id := range inventory.GetOutgoingMoveIds() {
+	for _, id := range ownership.ListStartedMoves(inventory) {
 		if record := s.moves[id]; ownership.IsQueued(record) {
 			markRunning(changes.EditMove(record))
 		}
@@ -122,6 +122,7 @@ func (s *session) checkRecordsCurrent(ctx context.Context) error {
 // allocateID returns the ID of a new operation on the groups with groupIDs. It requires mutex.
 func (s *session) allocateID(changes *changeSet, groupIDs ...uint64) uint64 {
 	id := changes.AllocateID()
+	changes.Origins = s.getControlStart().ExtendOrigins(id)
 	for _, groupID := range groupIDs {
 		s.raiseLastID(changes, s.groups[groupID], id)
 	}
@@ -164,13 +165,13 @@ func (s *session) collectGarbage(ctx context.Context, target *group, inventory *
 	for _, discard := range inspectRecords(s, func(records *ownership.Records) []*clusterpb.Command {
 		return records.ListGarbage(target.id, inventory)
 	}) {
-		_ = target.proposeCommand(ctx, discard)
+		_ = s.proposeInStart(ctx, target, discard)
 	}
 	if inventory.GetAbsentNameCount() <= maxAbsentNames || s.getGroupRecord(target).GetLastId() == target.endedThroughID {
 		return
 	}
 	forget := s.newForgetNames(target)
-	if target.proposeCommand(ctx, &clusterpb.Command{Kind: &clusterpb.Command_ForgetNames{ForgetNames: forget}}) == nil {
+	if s.proposeInStart(ctx, target, &clusterpb.Command{Kind: &clusterpb.Command_ForgetNames{ForgetNames: forget}}) == nil {
 		target.endedThroughID = forget.EndedThroughId
 	}
 }

@@ -166,10 +166,10 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
-	startID, startTime, record := s.Store.GetUnprovenStartID(), time.Now(), s.getGroupRecord(target)
+	start, startTime, record := s.readControlStart(), time.Now(), s.getGroupRecord(target)
 	status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{
 		Control:              s.Store.GetJoinedMembers(),
-		ListsOwnedPartitions: target.id != controlGroupID && (!ownership.HasReported(record, startID) || !record.HasCheckedEntries),
+		ListsOwnedPartitions: target.id != controlGroupID && (!ownership.HasReported(record, start.UnprovenStartID) || !record.HasCheckedEntries),
 	})
 	if err != nil {
 		return nil, err
@@ -196,8 +196,12 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 			return nil, err
 		}
 	}
-	if err := s.compareInventory(target, status.Inventory, startID); err != nil {
+	adoption := start.NewAdoption(status)
+	if err := s.compareInventory(target, status.Inventory, start.UnprovenStartID, adoption == nil); err != nil {
 		return nil, err
+	}
+	if adoption != nil && s.adoptControlStart(ctx, target, status.Inventory, adoption) {
+		return s.pollGroup(target)
 	}
 	if err := s.checkUpgradedEntries(target, status, startTime); err != nil {
 		return nil, err

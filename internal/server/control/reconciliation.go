@@ -133,6 +133,9 @@ func (r *reconciliation) sendProposal(ctx context.Context, proposal ownership.Pr
 	if err != nil {
 		return bulkmoverpb.NewUnavailable("%s", getMessage(err))
 	}
+	if err := r.authorizeCommand(target, proposal.Command); err != nil {
+		return err
+	}
 	if quarantine := proposal.Command.GetQuarantinePartition(); quarantine != nil {
 		r.Logger.Error("quarantining a superseded copy of a partition", "partition", quarantine.Partition,
 			"holder_group", target.id, "owner_group", cmp.Or(quarantine.Owner.GetId(), r.getEntry(quarantine.Partition).GetGroup()))

@@ -35,7 +35,7 @@ func (s *session) updateRegistries() {
 	s.callDataGroups(func(ctx context.Context, target *group) {
 		if poll := target.getLatestPoll(); poll.isAnswered && poll.status.Inventory != nil &&
 			!includesRegistry(poll.status.Inventory.Registry, registry) &&
-			target.proposeCommand(ctx, &clusterpb.Command{Kind: &clusterpb.Command_UpdateRegistry{UpdateRegistry: registry}}) == nil {
+			s.proposeInStart(ctx, target, &clusterpb.Command{Kind: &clusterpb.Command_UpdateRegistry{UpdateRegistry: registry}}) == nil {
 			notify.Wake(target.wakeup)
 		}
 	})

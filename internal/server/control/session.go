@@ -41,6 +41,8 @@ type session struct {
 	// The records are immutable: a transaction replaces them with edited copies.
 	mutex  sync.RWMutex
 	lastID uint64
+	// origins has the start of the control group that has allocated each ID since cluster version 5.
+	origins ownership.Origins
 	// groups includes the control group. It has every group that an entry, an open move or a tracker names.
 	groups map[uint64]*group
 	// removedGroupIDs is disjoint from groups.
@@ -240,6 +242,9 @@ func (s *session) applyChanges(changes *changeSet) {
 	s.lastID = changes.LastID
 	s.applySequenceNumbers(changes)
 	s.recorder.ReplaceProgress(changes.RebuiltProgress)
+	if changes.Origins != nil {
+		s.origins = changes.Origins
+	}
 	if changes.GroupChanges != nil {
 		s.groupChanges = changes.GroupChanges
 	}

@@ -76,14 +76,14 @@ func (s *session) describeAwaitedReports(groupIDs []uint64) string {
 // compareWaitingLogs takes the place of the poll of a group that has no leader because its nodes cannot prove their
 // logs. A majority's logs hold every operation that such a leader could report as acknowledged.
 func (s *session) compareWaitingLogs(target *group) error {
-	record, startID := s.getGroupRecord(target), s.Store.GetUnprovenStartID()
-	if ownership.HasReported(record, startID) {
+	record, start := s.getGroupRecord(target), s.readControlStart()
+	if ownership.HasReported(record, start.UnprovenStartID) {
 		return nil
 	}
 	voters, reports, knownLogCount := nodelist.ListVoters(record), s.recorder.ListAdmissionWaitReports(target.id), 0
 	for _, voter := range voters {
 		if report, isFenced := reports[voter.Id]; isFenced && report.HighestOperationId != nil &&
-			report.GetHighestOperationId() <= record.GetLastId() {
+			report.GetHighestOperationId() <= record.GetLastId() && start.Origins.FindForeignOperation(report.LatestOrigin) == 0 {
 			knownLogCount++
 		}
 	}
@@ -94,7 +94,7 @@ func (s *session) compareWaitingLogs(target *group) error {
 	if knownLogCount <= len(voters)/2 || hasQueuedMove {
 		return nil
 	}
-	return s.compareInventory(target, nil, startID)
+	return s.compareInventory(target, nil, start.UnprovenStartID, true)
 }
 
 // declareGroupsLost ends the wait for the reports of request.LostGroups, and that of the groups that share a move with them.

@@ -51,7 +51,7 @@ func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupS
 	})
 	for _, quarantine := range quarantines {
 		if err == nil {
-			err = target.proposeCommand(s.ctx, &clusterpb.Command{Kind: &clusterpb.Command_QuarantinePartition{QuarantinePartition: quarantine}})
+			err = s.proposeInStart(s.ctx, target, &clusterpb.Command{Kind: &clusterpb.Command_QuarantinePartition{QuarantinePartition: quarantine}})
 		}
 	}
 	return err

@@ -18,7 +18,8 @@ type oracle struct {
 	givenUpAt map[string]int
 	// hasUnnoticedFault means that a key can have two owners until the next comparison.
 	hasUnnoticedFault bool
-	// hasReusedID means that restored records can give an ID another meaning than a group does. It is such a fault.
+	// hasReusedID means that restored records can give an ID another meaning than a group does. It is such a fault,
+	// and only cluster version 4 has it.
 	hasReusedID bool
 	violation   string
 }
@@ -34,8 +35,11 @@ func (s *simulation) reportViolation(format string, arguments ...any) {
 	}
 }
 
-// noteUnnoticedFaults takes an applied message. It exempts the cases of known_issue_test.go.
+// noteUnnoticedFaults takes an applied message. Cluster version 4 cannot tell the starts of the control group apart.
 func (s *simulation) noteUnnoticedFaults(sent message) {
+	if s.clusterVersion > clusterpb.ClusterVersion4 {
+		return
+	}
 	if command := sent.command; command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil {
 		// The request has outlived a restore of the control group, whose disks can lack the operation's ID.
 		s.hasReusedID = s.hasReusedID || sent.sentStep < int(s.control.startID)

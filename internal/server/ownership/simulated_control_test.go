@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,7 +15,8 @@ import (
 // controlDisks is what a backup of the control group holds.
 type controlDisks struct {
 	Records
-	groups [groupCount + 1]Group
+	groups  [groupCount + 1]Group
+	origins Origins
 	// isAbandoned means that an earlier backup has been restored since this one was made.
 	isAbandoned bool
 }
@@ -27,8 +29,9 @@ func (d controlDisks) clone() controlDisks {
 // simulatedControl does the bookkeeping of package control around the real reconciler.
 type simulatedControl struct {
 	controlDisks
-	backups []controlDisks
-	startID uint64
+	backups        []controlDisks
+	startID        uint64
+	clusterVersion uint32
 	// The fields below are the leader's memory. The rounds are by move ID and by group ID.
 	moveRounds, pollRounds map[uint64]*simulatedRound
 	comparison             *simulatedRound
@@ -47,6 +50,18 @@ type simulatedRound struct {
 func (c *simulatedControl) GetUnprovenStartID() uint64 { return c.startID }
 func (c *simulatedControl) ListGroupIDs() []uint64     { return groupIDs }
 func (c *simulatedControl) GetGroup(id uint64) Group   { return c.groups[id] }
+
+func (c *simulatedControl) getStart() ControlStart {
+	return ControlStart{Incarnation: 1, UnprovenStartID: c.startID, ClusterVersion: c.clusterVersion, Origins: c.origins}
+}
+
+// sendCommand is sendMessage for the control group.
+func (s *simulation) sendCommand(sent message) error {
+	if err := s.control.getStart().AuthorizeCommand(s.control.groups[sent.groupID].Record, sent.command); err != nil {
+		return err
+	}
+	return s.sendMessage(sent)
+}
 
 func (c *simulatedControl) changeLeader() {
 	c.moveRounds, c.pollRounds, c.isSourceRebuilt = map[uint64]*simulatedRound{}, map[uint64]*simulatedRound{}, map[uint64]bool{}
@@ -82,6 +97,9 @@ func (c *simulatedControl) editGroup(id uint64, edit func(*clusterpb.GroupRecord
 // allocateID returns the ID of a new operation on the groups with ids.
 func (c *simulatedControl) allocateID(ids ...uint64) uint64 {
 	c.LastID++
+	if extended := c.getStart().ExtendOrigins(c.LastID); extended != nil {
+		c.origins = extended
+	}
 	for _, id := range ids {
 		c.editGroup(id, func(record *clusterpb.GroupRecord) { record.LastId = new(c.LastID) })
 	}
@@ -116,7 +134,7 @@ func (s *simulation) stepRound(round *simulatedRound) bool {
 		requests.Read = nil
 	case len(requests.Proposals) > 0:
 		proposal := requests.Proposals[0]
-		round.RecordOutcome(proposal, s.sendMessage(message{
+		round.RecordOutcome(proposal, s.sendCommand(message{
 			groupID: proposal.GroupID, command: proposal.Command, expectedHistory: proposal.ExpectedHistory, evidenceStep: round.startStep,
 		}))
 		requests.Proposals = requests.Proposals[1:]
@@ -204,7 +222,10 @@ func (s *simulation) stepPoll(g *simulatedGroup) {
 	}
 	status := g.getStatus()
 	inventory := NewInventory(status, true)
-	s.compareInventory(status)
+	adoption := c.getStart().NewAdoption(status)
+	if s.compareInventory(status, adoption == nil); adoption != nil && s.sendMessage(message{groupID: g.id, command: adoption}) == nil {
+		return
+	}
 	c.claims.SetClaims(g.id, inventory.Claims)
 	if inventory.History.Incarnation != known.History.Incarnation || inventory.History.RestoreCount >= known.History.RestoreCount {
 		known.History, known.IsRecovering = inventory.History, false
@@ -214,23 +235,27 @@ func (s *simulation) stepPoll(g *simulatedGroup) {
 		c.pollRounds[g.id] = &simulatedRound{Round: NewGroupRound(&c.Records, []uint64{g.id}), startStep: s.step}
 	}
 	for _, command := range c.ListGarbage(g.id, status.Inventory) {
-		_ = s.sendMessage(message{groupID: g.id, command: command, evidenceStep: s.step})
+		_ = s.sendCommand(message{groupID: g.id, command: command, evidenceStep: s.step})
 	}
 }
 
-func (s *simulation) compareInventory(status *messagepb.GroupStatus) {
+func (s *simulation) compareInventory(status *messagepb.GroupStatus, isFinal bool) {
 	c, record := &s.control, s.control.groups[status.Id].Record
-	if record.UnknownOperationId != 0 ||
-		HasReported(record, c.startID) && status.Inventory.HighestOperationId <= record.GetLastId() && !record.IsDeclaredLost {
+	foreignID := c.origins.FindForeignOperation(status.Inventory.LatestOrigin)
+	if record.UnknownOperationId != 0 || HasReported(record, c.startID) && !record.IsDeclaredLost &&
+		status.Inventory.HighestOperationId <= record.GetLastId() && foreignID == 0 {
 		return
 	}
 	c.editGroup(status.Id, func(edited *clusterpb.GroupRecord) {
-		if edited.UnknownOperationId = c.FindUnknownOperation(record, status.Inventory); edited.UnknownOperationId != 0 {
+		if edited.UnknownOperationId = cmp.Or(c.FindUnknownOperation(record, status.Inventory), foreignID); edited.UnknownOperationId != 0 {
 			s.events[eventOldRecords]++
 			return
 		}
+		if !isFinal {
+			return
+		}
 		edited.ReportedStartId, edited.IsDeclaredLost = c.startID, false
-		for _, id := range status.Inventory.OutgoingMoveIds {
+		for _, id := range ListStartedMoves(status.Inventory) {
 			if IsQueued(c.Moves[id]) {
 				c.storeChanges(editMove(c.Moves[id], func(started *clusterpb.MoveRecord) { started.Move.Progress.State = stateRunning }))
 			}
@@ -265,7 +290,7 @@ func (s *simulation) stepIntent(name string) {
 	}
 	propose := func(command *clusterpb.Command) error {
 		content := storeContent{lineage: s.lineages[entry], lastWrite: s.lineages[entry], isComplete: true}
-		return s.sendMessage(message{
+		return s.sendCommand(message{
 			groupID: entry.Group, command: command, expectedHistory: c.groups[entry.Group].History.Encode(), content: content, evidenceStep: s.step,
 		})
 	}

@@ -242,7 +242,7 @@ func (s *simulation) stepUndecidedMove(
 	case !isIncoming:
 		begin := &clusterpb.BeginIncoming{
 			MoveId: id, Partition: name, Epoch: move.Epoch, Source: &clusterpb.GroupAddress{Id: source.id},
-			PreservesPreviousMove: true, PreservesKeptCopy: true,
+			PreservesPreviousMove: true, PreservesKeptCopy: true, OriginStartId: move.Spec.OriginStartId,
 		}
 		if kept := destination.catalog.GetMove(move.Spec.ReversesMoveId); kept.GetDelivered() && !kept.Finished {
 			begin.ReversesMoveId = move.Spec.ReversesMoveId

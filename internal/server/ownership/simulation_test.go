@@ -102,6 +102,7 @@ func newSimulation(seed uint64, reconcile reconcileFunction) *simulation {
 		s.groups[id] = &simulatedGroup{id: id, groupDisks: s.newEmptyDisks(), servedStores: map[string]uint64{}}
 		s.control.groups[id] = Group{Record: &clusterpb.GroupRecord{Id: id, HasCheckedEntries: true}, History: History{Incarnation: 1}}
 	}
+	s.control.clusterVersion = s.clusterVersion
 	s.control.changeLeader()
 	return s
 }
@@ -236,7 +237,7 @@ func (s *simulation) injectFault(fault event, g *simulatedGroup) {
 // restoreControl starts the control group from the backup with index, which abandons each later one.
 func (s *simulation) restoreControl(index int) {
 	c := &s.control
-	if c.backups[index].isAbandoned {
+	if c.backups[index].isAbandoned && s.clusterVersion == clusterpb.ClusterVersion4 {
 		s.hasReusedID, s.hasUnnoticedFault = true, true
 	}
 	c.controlDisks, c.startID = c.backups[index].clone(), uint64(s.step)

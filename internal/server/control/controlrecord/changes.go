@@ -22,6 +22,7 @@ const (
 	lastIDKey         = "last-id"
 	LoadedTermKey     = "loaded-term"
 	groupChangesKey   = "group-changes"
+	originsKey        = "operation-origins"
 	SequenceKeyPrefix = "sequence/"
 )
 
@@ -41,6 +42,8 @@ type Changes struct {
 	Moves   map[uint64]*clusterpb.MoveRecord
 	// GroupChanges replaces the stored list unless it is nil.
 	GroupChanges []*clusterpb.GroupChange
+	// Origins replaces the stored list unless it is nil. It needs cluster version 5.
+	Origins []*bulkmoverpb.OperationOrigin
 	// MinSequenceNumbers changes the lowest sequence number of each object; 0 is a deletion.
 	MinSequenceNumbers map[string]uint64
 	// Reservation, unless it is zero, replaces that of ReplacedReservationTerm and deletes UnreservedTerm.
@@ -106,6 +109,10 @@ func (c *Changes) EncodeMutations() ([]*bulkmoverpb.Mutation, error) {
 		records[groupChangesKey] = &clusterpb.ControlRecord{
 			Kind: &clusterpb.ControlRecord_GroupChanges{GroupChanges: &clusterpb.GroupChanges{Changes: c.GroupChanges}},
 		}
+	}
+	if c.Origins != nil {
+		kind := &clusterpb.ControlRecord_OperationOrigins{OperationOrigins: &clusterpb.OperationOrigins{FirstOperations: c.Origins}}
+		records[originsKey] = &clusterpb.ControlRecord{Kind: kind}
 	}
 	if c.Reservation.Limit != 0 {
 		records[LoadedTermKey], records[formatReservationKey(c.ReplacedReservationTerm)] = nil, nil
@@ -176,6 +183,8 @@ func (c *Changes) DecodeRecord(key, value []byte) error {
 		expectedKey, c.LastID = lastIDKey, kind.LastId
 	case *clusterpb.ControlRecord_GroupChanges:
 		expectedKey, c.GroupChanges = groupChangesKey, kind.GroupChanges.Changes
+	case *clusterpb.ControlRecord_OperationOrigins:
+		expectedKey, c.Origins = originsKey, kind.OperationOrigins.GetFirstOperations()
 	case *clusterpb.ControlRecord_MinSequenceNumber:
 		if term, isReservation := parseReservationTerm(string(key)); isReservation {
 			c.Reservation = SequenceReservation{Term: term, Limit: kind.MinSequenceNumber}
