@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // See journal/late-activation.md.
@@ -95,5 +96,27 @@ func TestDirectoryOwnershipOfAnEarlierRestoreDeletesNoCopyAtClusterVersion4(t *t
 	s.startGroup(s.groups[1])
 	if err := s.deliverMessage(late); err == nil || s.groups[1].catalog.GetStore(1) == nil {
 		t.Errorf("{%v} has returned %v, and store 1 is {%v}; expected a refusal and the store", late.command, err, s.groups[1].catalog.GetStore(1))
+	}
+}
+
+func TestActivationIsRefusedIfOnlyTheDestinationKnowsThatAQueuedMoveHasStarted(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.requestCreation("p", 1)
+	s.stepIntent("p")
+	move := &messagepb.Move{
+		Id: s.control.allocateID(1, 2), Partition: "p", SourceGroup: 1, DestinationGroup: 2,
+		Options: &messagepb.MoveOptions{}, Progress: &messagepb.MoveProgress{State: stateQueued},
+	}
+	s.control.storeChanges(Actions{Moves: []*clusterpb.MoveRecord{{Move: move, Revision: 1}}})
+	s.control.backups = []controlDisks{s.control.clone()}
+	sourceBackup := s.groups[1].clone()
+	s.commitMove(move.Id, 1, 2)
+	late := s.newActivation(move.Id)
+	s.restoreControl(0)
+	s.restoreGroup(1, sourceBackup)
+	_ = s.deliverMessage(late)
+	if ids := s.listServingGroups("p"); !slices.Equal(ids, []uint64{2}) {
+		t.Errorf("groups %v serve after the activation; expected [2], because the source's partition is suspended", ids)
 	}
 }
