@@ -276,6 +276,7 @@ func (n *node) send(
 		return n.send(ctx, connection, mode, method, request, response, options)
 	}
 	// Another cluster's refusal is no answer: to this cluster, the address is unreachable.
+	tcpdial.CloseOutdatedSockets(n.address)
 	return newUnsentOutcome("%s refused the call: %s", n.address, status.Convert(err).Message())
 }
 
@@ -285,6 +286,10 @@ func (n *node) recordOutcome(err error) outcome {
 	if err != nil {
 		if result.refusal = bulkmoverpb.GetRefusal(err); result.refusal == nil {
 			return result
+		}
+		// A client's call names no node, so a node that has taken over the IP address answers with a redirect.
+		if reason := result.refusal.Reason; reason == bulkmoverpb.Refusal_REASON_NOT_LEADER || reason == bulkmoverpb.Refusal_REASON_MOVED {
+			tcpdial.CloseOutdatedSockets(n.address)
 		}
 	}
 	result.isAnswered = true

@@ -10,8 +10,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+	"weak"
 )
 
 const (
@@ -26,6 +29,18 @@ type dialer struct {
 	lookUpHost func(ctx context.Context, host string) ([]string, error)
 	// lookups maps a host name to its *lookup, from the start until answerLifetime after an answer.
 	lookups sync.Map
+	// names maps a host name and port to its *dialedName.
+	names sync.Map
+}
+
+// dialedName is the state of the dials to one host name and port.
+type dialedName struct {
+	mutex     sync.Mutex
+	dialCount int
+	// sockets keeps no socket alive. A wrapper that reported Close would hide the *net.TCPConn from gRPC.
+	sockets []weak.Pointer[net.TCPConn]
+	// isChecking is set from the start of closeOutdatedSockets until answerLifetime after its end.
+	isChecking atomic.Bool
 }
 
 type lookup struct {
@@ -37,7 +52,8 @@ type lookup struct {
 
 var sharedDialer = &dialer{lookUpHost: net.DefaultResolver.LookupHost}
 
-// Dial connects to hostPort, at the first of the host's addresses that accepts.
+// Dial connects to hostPort, at the first of the host's addresses that accepts. Each dial begins at the next address,
+// because the kernel of a hung server accepts too.
 func Dial(ctx context.Context, hostPort string) (net.Conn, error) {
 	return sharedDialer.dial(ctx, hostPort)
 }
@@ -51,6 +67,12 @@ func (d *dialer) dial(ctx context.Context, hostPort string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	var name *dialedName
+	if isName(host) {
+		stored, _ := d.names.LoadOrStore(hostPort, &dialedName{})
+		name = stored.(*dialedName)
+		addresses = name.rotateAddresses(addresses)
+	}
 	var failures []error
 	for index, address := range addresses {
 		var attempt net.Dialer
@@ -60,6 +82,9 @@ func (d *dialer) dial(ctx context.Context, hostPort string) (net.Conn, error) {
 		}
 		socket, err := attempt.DialContext(ctx, "tcp", net.JoinHostPort(address, port))
 		if err == nil {
+			if name != nil {
+				name.addSocket(socket.(*net.TCPConn))
+			}
 			return socket, nil
 		}
 		failures = append(failures, err)
@@ -67,8 +92,64 @@ func (d *dialer) dial(ctx context.Context, hostPort string) (net.Conn, error) {
 	return nil, errors.Join(failures...)
 }
 
+func isName(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err != nil && host != ""
+}
+
+func (n *dialedName) rotateAddresses(addresses []string) []string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	offset := n.dialCount % max(1, len(addresses))
+	n.dialCount++
+	return slices.Concat(addresses[offset:], addresses[:offset])
+}
+
+func (n *dialedName) addSocket(socket *net.TCPConn) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.sockets = slices.DeleteFunc(n.sockets, func(pointer weak.Pointer[net.TCPConn]) bool { return pointer.Value() == nil })
+	n.sockets = append(n.sockets, weak.Make(socket))
+}
+
+// CloseOutdatedSockets looks up the name in hostPort again, and closes the process's sockets to it whose IP addresses it
+// no longer has. Call it when a server seems to be the wrong one. It returns at once, and limits the rate of its lookups.
+func CloseOutdatedSockets(hostPort string) { sharedDialer.closeOutdatedSockets(hostPort) }
+
+func (d *dialer) closeOutdatedSockets(hostPort string) {
+	stored, _ := d.names.Load(hostPort)
+	name, isDialed := stored.(*dialedName)
+	if !isDialed || name.isChecking.Swap(true) {
+		return
+	}
+	go func() {
+		defer time.AfterFunc(answerLifetime, func() { name.isChecking.Store(false) })
+		name.mutex.Lock()
+		sockets := slices.Clone(name.sockets)
+		name.mutex.Unlock()
+		host, _, _ := net.SplitHostPort(hostPort) // The dial has parsed it.
+		addresses, err := d.resolveHost(context.Background(), host)
+		if err != nil {
+			return
+		}
+		for _, pointer := range sockets {
+			if socket := pointer.Value(); socket != nil && !slices.ContainsFunc(addresses, newAddressMatcher(socket)) {
+				_ = socket.Close()
+			}
+		}
+	}()
+}
+
+func newAddressMatcher(socket *net.TCPConn) func(address string) bool {
+	remote := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	return func(address string) bool {
+		parsed, _ := netip.ParseAddr(address)
+		return parsed.Unmap() == remote
+	}
+}
+
 func (d *dialer) resolveHost(ctx context.Context, host string) ([]string, error) {
-	if _, err := netip.ParseAddr(host); err == nil || host == "" {
+	if !isName(host) {
 		return []string{host}, nil
 	}
 	stored, isShared := d.lookups.LoadOrStore(host, &lookup{done: make(chan struct{})})

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -12,7 +13,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/tcpdial"
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
 
@@ -108,6 +111,7 @@ func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 		}),
 		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithNoProxy(),
+		grpc.WithUnaryInterceptor(newWrongNodeInterceptor(key.address)),
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
@@ -116,6 +120,21 @@ func (p *Pool) getDialOptions(key connectionKey) []grpc.DialOption {
 		options = append(options, grpc.WithContextDialer(dial))
 	}
 	return options
+}
+
+// newWrongNodeInterceptor makes the process dial the name of address again if another node has taken over its IP address.
+// That also repairs the Raft streams, because the members of a group exchange their status all the time.
+func newWrongNodeInterceptor(address clusterpb.PeerAddress) grpc.UnaryClientInterceptor {
+	return func(
+		ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker,
+		options ...grpc.CallOption,
+	) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		if err != nil && bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_WRONG_NODE {
+			tcpdial.CloseOutdatedSockets(address.GetHostPort())
+		}
+		return err
+	}
 }
 
 // Close closes every connection, which fails the calls in progress.

@@ -7,6 +7,7 @@ package transport
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/audit"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
@@ -118,6 +120,7 @@ func getRequiredRole(method string) security.Role {
 func (c Config) checkCaller(ctx context.Context, method string) error {
 	if c.Credentials != nil {
 		if err := security.GetCaller(ctx).CheckRole(getRequiredRole(method)); err != nil {
+			audit.LogDenial(ctx, slog.Default(), method)
 			// The detail tells a client that the call had no effect.
 			denial := status.Convert(bulkmoverpb.NewInvalid("permission denied for %s: %v", method, err)).Proto()
 			denial.Code = int32(codes.PermissionDenied)

@@ -21,13 +21,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
-	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	"github.com/porchester-graph/bulkmover/internal/rpc/audit"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
@@ -181,8 +180,6 @@ func (s *Service) beginAction(ctx context.Context, action string, request proto.
 	if err != nil {
 		return nil, err
 	}
-	arguments := protojson.MarshalOptions{UseProtoNames: true}.Format(request)
-	s.config.Logger.Info("admin action", "action", action, "arguments", arguments,
-		"caller", security.DescribeCaller(ctx))
+	audit.LogAction(ctx, s.config.Logger, action, request)
 	return current, nil
 }

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"log/slog"
 
 	"google.golang.org/grpc"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/audit"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 )
@@ -14,6 +16,7 @@ import (
 type adminServer struct {
 	*control.Service
 	replica *replica.Replica
+	logger  *slog.Logger
 }
 
 // AcceptRestore handles the control group's own restore on this node, because that group then has no leader.
@@ -23,6 +26,7 @@ func (s adminServer) AcceptRestore(
 	if request.Group != controlGroupID || len(request.LostGroups) > 0 {
 		return s.Service.AcceptRestore(ctx, request)
 	}
+	audit.LogAction(ctx, s.logger, "AcceptRestore", request)
 	return s.replica.DescribeGroup(), s.replica.AcceptRestore()
 }
 
@@ -33,6 +37,7 @@ func (n *node) interceptAcceptRestore(
 ) (any, error) {
 	if accept, ok := request.(*bulkmoverpb.AcceptRestoreRequest); ok && accept.Group == n.config.Group &&
 		accept.WithoutControlGroup && n.replica.WaiveControlCheck() {
+		audit.LogAction(ctx, n.logger, "AcceptRestore", accept)
 		return n.replica.DescribeGroup(), nil
 	}
 	return handler(ctx, request)

@@ -38,7 +38,8 @@ type router struct {
 	// polledAt is the time of the latest poll; nil before the first.
 	polledAt atomic.Pointer[time.Time]
 	// proxy has the node role. It only repeats a method that transport has permitted to the caller.
-	proxy *client.Client
+	proxy     *client.Client
+	forwarded forwardedCalls
 }
 
 func newRouter(config Config, dial transport.DialFunc) (*router, error) {
@@ -115,6 +116,10 @@ func (r *router) refreshControlAddresses() {
 }
 
 func (r *router) forward(ctx context.Context, method string, request any) (proto.Message, error) {
+	if !r.forwarded.tryBegin() {
+		return nil, bulkmoverpb.NewUnavailable("node %d is stopping, and has not forwarded the call", r.nodeID)
+	}
+	defer r.forwarded.inProgress.Done()
 	return forwardWithinLimits(ctx, method, request, func(ctx context.Context, response proto.Message) error {
 		return r.proxy.Invoke(ctx, method, request, response)
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/base/sharedport"
+	"github.com/porchester-graph/bulkmover/internal/rpc/audit"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
@@ -45,14 +46,14 @@ func (n *node) registerPeerServices(server *grpc.Server) {
 
 func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
 	server := transport.NewClientServer(config, grpc.WaitForHandlers(true),
-		grpc.ChainUnaryInterceptor(n.interceptAcceptRestore, (&snapshotRouter{node: n}).routeSnapshotCall,
+		grpc.ChainUnaryInterceptor(audit.Intercept, n.interceptAcceptRestore, (&snapshotRouter{node: n}).routeSnapshotCall,
 			n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept, n.admitUnaryCall))
 	// Reads and writes have a limiter of their own, so that an overloaded node still answers its operator.
 	n.dataLimiter = transport.NewCallLimiter(server, n.resources)
 	controlLimiter := transport.NewControlLimiter(server, n.resources)
 	bulkmoverpb.RegisterKVServer(n.dataLimiter, kvServer{node: n})
 	if n.control != nil {
-		bulkmoverpb.RegisterAdminServer(controlLimiter, adminServer{n.control, n.replica})
+		bulkmoverpb.RegisterAdminServer(controlLimiter, adminServer{n.control, n.replica, n.logger})
 		bulkmoverpb.RegisterDirectoryServer(controlLimiter, n.control)
 	} else {
 		// The router answers for these before their handlers are reached.
@@ -126,8 +127,10 @@ func (n *node) serve(
 	case <-shutdown.Done():
 		isShutdown = true
 		healthServer.Shutdown()
+		n.replica.BeginShutdown()
 		n.handOverLeadership(ctx)
 	}
+	n.router.forwarded.drainCalls()
 	stop()
 	_ = httpServer.Close()
 	serverForClients.Stop()

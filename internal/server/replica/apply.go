@@ -88,7 +88,8 @@ func (l *loop) announceCommand(command *clusterpb.Command, configurationChange *
 		// A restart must not undo the change: the only replica that knows it is committed can be lost.
 		l.appender.requestSync()
 		change := command.GetChangeMember()
-		l.logger.Info("membership changed", "action", change.Action.String(), "member", change.NodeId)
+		l.logger.Info("membership changed", "action", change.Action.String(), "member", change.NodeId,
+			"is_replay", l.appliedIndex <= l.replayedIndex)
 	}
 }
 

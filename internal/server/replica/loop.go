@@ -46,6 +46,8 @@ type loop struct {
 	// electionCount counts the terms that this replica has entered since it last knew a leader, or since initialTerm.
 	electionCount int
 	initialTerm   uint64
+	// replayedIndex is the commit index at the start. An earlier process can have applied the entries through it.
+	replayedIndex uint64
 	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
 	// results of other processes do not match.
 	lastID uint64
@@ -64,6 +66,7 @@ func newLoop(r *Replica) (*loop, error) {
 	}
 	l.appender, l.backlog, l.flow = newAppender(r), newBacklogReader(r), newFlowControl()
 	l.initialTerm = l.appender.term
+	l.replayedIndex, _ = r.log.GetCommitPosition()
 	var err error
 	l.raw, err = raft.NewRawNode(&raft.Config{
 		ID: l.replicaID, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
