@@ -273,7 +273,7 @@ type AdminClient interface {
 	UpdateRestore(ctx context.Context, in *UpdateRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
 	// RecordBackup raises Partition.last_backup_unix_ms.
 	RecordBackup(ctx context.Context, in *RecordBackupRequest, opts ...grpc.CallOption) (*Empty, error)
-	// StartMove refuses a split partition.
+	// StartMove refuses a split partition. With expected_epoch, partition names one range, as in Partition.ranges.
 	StartMove(ctx context.Context, in *StartMoveRequest, opts ...grpc.CallOption) (*Move, error)
 	// StartRangeMove is StartMove for the range that holds range_key.
 	StartRangeMove(ctx context.Context, in *StartMoveRequest, opts ...grpc.CallOption) (*Move, error)
@@ -638,7 +638,7 @@ type AdminServer interface {
 	UpdateRestore(context.Context, *UpdateRestoreRequest) (*Restore, error)
 	// RecordBackup raises Partition.last_backup_unix_ms.
 	RecordBackup(context.Context, *RecordBackupRequest) (*Empty, error)
-	// StartMove refuses a split partition.
+	// StartMove refuses a split partition. With expected_epoch, partition names one range, as in Partition.ranges.
 	StartMove(context.Context, *StartMoveRequest) (*Move, error)
 	// StartRangeMove is StartMove for the range that holds range_key.
 	StartRangeMove(context.Context, *StartMoveRequest) (*Move, error)

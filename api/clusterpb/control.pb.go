@@ -602,10 +602,8 @@ type DirectoryEntry struct {
 	// disjoint, except that an entry in STATE_CREATING is an unfinished split, and lies within another one.
 	Bounds       *messagepb.RangeBounds  `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	AtomicPrefix *messagepb.AtomicPrefix `protobuf:"bytes,341,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
-	// The ID of the SetAtomicPrefix that the group may not have applied yet; 0 if none.
-	PendingPrefixId uint64 `protobuf:"varint,342,opt,name=pending_prefix_id,json=pendingPrefixId,proto3" json:"pending_prefix_id,omitempty"`
 	// For a range other than the lowest: the ID of its partition's creation. operation_id is that of its split.
-	PartitionCreationId uint64 `protobuf:"varint,343,opt,name=partition_creation_id,json=partitionCreationId,proto3" json:"partition_creation_id,omitempty"`
+	PartitionCreationId uint64 `protobuf:"varint,342,opt,name=partition_creation_id,json=partitionCreationId,proto3" json:"partition_creation_id,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -729,13 +727,6 @@ func (x *DirectoryEntry) GetAtomicPrefix() *messagepb.AtomicPrefix {
 		return x.AtomicPrefix
 	}
 	return nil
-}
-
-func (x *DirectoryEntry) GetPendingPrefixId() uint64 {
-	if x != nil {
-		return x.PendingPrefixId
-	}
-	return 0
 }
 
 func (x *DirectoryEntry) GetPartitionCreationId() uint64 {
@@ -966,7 +957,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x0ereserved_names\x18\v \x03(\tR\rreservedNames\x12.\n" +
 	"\x13has_checked_entries\x18\f \x01(\bR\x11hasCheckedEntriesB\n" +
 	"\n" +
-	"\b_last_id\"\x87\x06\n" +
+	"\b_last_id\"\xda\x05\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -980,9 +971,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x14is_restore_committed\x18\xf3\x02 \x01(\bR\x12isRestoreCommitted\x12.\n" +
 	"\x13last_backup_unix_ms\x18\xf4\x02 \x01(\x03R\x10lastBackupUnixMs\x122\n" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
-	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x12+\n" +
-	"\x11pending_prefix_id\x18\xd6\x02 \x01(\x04R\x0fpendingPrefixId\x123\n" +
-	"\x15partition_creation_id\x18\xd7\x02 \x01(\x04R\x13partitionCreationId\"A\n" +
+	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x123\n" +
+	"\x15partition_creation_id\x18\xd6\x02 \x01(\x04R\x13partitionCreationId\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +

@@ -1648,8 +1648,11 @@ type Partition struct {
 	Ranges []*Partition `protobuf:"bytes,342,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The start of the latest backup; 0 if there was none.
 	LastBackupUnixMs int64 `protobuf:"varint,370,opt,name=last_backup_unix_ms,json=lastBackupUnixMs,proto3" json:"last_backup_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set for a range until its group has divided the digest after a split. Its digest is then meaningless, and its
+	// key_count and logical_bytes are estimates. The sums for the partition are exact.
+	IsDigestProvisional bool `protobuf:"varint,343,opt,name=is_digest_provisional,json=isDigestProvisional,proto3" json:"is_digest_provisional,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
@@ -1785,6 +1788,13 @@ func (x *Partition) GetLastBackupUnixMs() int64 {
 		return x.LastBackupUnixMs
 	}
 	return 0
+}
+
+func (x *Partition) GetIsDigestProvisional() bool {
+	if x != nil {
+		return x.IsDigestProvisional
+	}
+	return false
 }
 
 type CreatePartitionRequest struct {
@@ -2608,8 +2618,8 @@ type StartMoveRequest struct {
 	ExpectedEpoch uint64 `protobuf:"varint,9,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	// From GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
-	// Only for StartRangeMove. An empty key selects the lowest range.
-	RangeKey      []byte `protobuf:"bytes,340,opt,name=range_key,json=rangeKey,proto3" json:"range_key,omitempty"`
+	// Only for StartRangeMove. An empty or absent key selects the lowest range.
+	RangeKey      []byte `protobuf:"bytes,340,opt,name=range_key,json=rangeKey,proto3,oneof" json:"range_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4378,7 +4388,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x06 \x01(\x01R\n" +
 	"writeP99Ms\x12\x1d\n" +
 	"\n" +
-	"used_cores\x18\a \x01(\x01R\tusedCores\"\xb2\x04\n" +
+	"used_cores\x18\a \x01(\x01R\tusedCores\"\xe7\x04\n" +
 	"\tPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -4396,7 +4406,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
 	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x120\n" +
 	"\x06ranges\x18\xd6\x02 \x03(\v2\x17.bulkmover.v1.PartitionR\x06ranges\x12.\n" +
-	"\x13last_backup_unix_ms\x18\xf2\x02 \x01(\x03R\x10lastBackupUnixMs\"k\n" +
+	"\x13last_backup_unix_ms\x18\xf2\x02 \x01(\x03R\x10lastBackupUnixMs\x123\n" +
+	"\x15is_digest_provisional\x18\xd7\x02 \x01(\bR\x13isDigestProvisional\"k\n" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12'\n" +
@@ -4486,7 +4497,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x18written_bytes_per_second\x18\x1a \x01(\x01R\x15writtenBytesPerSecond\x12>\n" +
 	"\x1bprojected_destination_cores\x18\x14 \x01(\x01R\x19projectedDestinationCores\x124\n" +
 	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\x122\n" +
-	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xc8\x03\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xdb\x03\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
@@ -4498,8 +4509,10 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x14expected_creation_id\x18\a \x01(\x04R\x12expectedCreationId\x122\n" +
 	"\x15expected_source_group\x18\b \x01(\x04R\x13expectedSourceGroup\x12%\n" +
 	"\x0eexpected_epoch\x18\t \x01(\x04R\rexpectedEpoch\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\x12\x1c\n" +
-	"\trange_key\x18\xd4\x02 \x01(\fR\brangeKey\"\x1d\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\x12!\n" +
+	"\trange_key\x18\xd4\x02 \x01(\fH\x00R\brangeKey\x88\x01\x01B\f\n" +
+	"\n" +
+	"_range_key\"\x1d\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\":\n" +
 	"\x10ListMovesRequest\x12&\n" +
@@ -4852,6 +4865,7 @@ func file_bulkmoverpb_admin_proto_init() {
 	}
 	file_bulkmoverpb_kv_proto_init()
 	file_bulkmoverpb_ranges_proto_init()
+	file_bulkmoverpb_admin_proto_msgTypes[25].OneofWrappers = []any{}
 	file_bulkmoverpb_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -64,3 +64,32 @@ func NewOutOfRangeRefusal(name string, startKey, endKey []byte) error {
 			"use a client that supports ranges", GetPartitionName(name), startKey, endKey),
 	}
 }
+
+// Format returns b, which may be nil, as an interval for people to read. It shortens long keys.
+func (b *RangeBounds) Format() string {
+	formatKey := func(key []byte, unbounded string) string {
+		if len(key) == 0 {
+			return unbounded
+		}
+		return fmt.Sprintf("%.48q", key)
+	}
+	return fmt.Sprintf("[%s, %s)", formatKey(b.GetStartKey(), "first"), formatKey(b.GetEndKey(), "end"))
+}
+
+// FormatRangeLabel returns the partition of the range with name, and its bounds unless they are nil.
+func FormatRangeLabel(name string, bounds *RangeBounds) string {
+	if bounds == nil {
+		return name
+	}
+	return GetPartitionName(name) + " " + bounds.Format()
+}
+
+// FlattenRanges replaces each of partitions that lists its ranges by those.
+func FlattenRanges(partitions ...*Partition) (ranges []*Partition) {
+	for _, partition := range partitions {
+		if ranges = append(ranges, partition.Ranges...); len(partition.Ranges) == 0 {
+			ranges = append(ranges, partition)
+		}
+	}
+	return ranges
+}

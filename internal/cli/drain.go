@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
@@ -96,10 +97,10 @@ func (in *invocation) waitUntilDrained(id uint64) error {
 	if err != nil {
 		return err
 	}
-	for _, partition := range listed.Partitions {
+	for _, partition := range messagepb.FlattenRanges(listed.Partitions...) {
 		if partition.Group == id {
 			return fmt.Errorf("group %d still owns partition %q; see 'bulkmover move list', and repeat the drain",
-				id, partition.Name)
+				id, messagepb.GetPartitionName(partition.Name))
 		}
 	}
 	// A status can be from before the last cutover.

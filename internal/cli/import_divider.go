@@ -12,7 +12,7 @@ const firstBatchBytes = 16 << 10
 
 // batchWriter is the part of client.FencedWriter that an import uses.
 type batchWriter interface {
-	Batch(ctx context.Context, mutations []*bulkmoverpb.Mutation) error
+	BatchByRange(ctx context.Context, mutations []*bulkmoverpb.Mutation) error
 	GetSuggestedBatchBytes() int
 }
 
@@ -31,7 +31,7 @@ func (d *batchDivider) writeBatch(ctx context.Context, mutations []*bulkmoverpb.
 			maxBytes = d.writer.GetSuggestedBatchBytes()
 		}
 		count := countMutationsWithin(mutations, maxBytes)
-		if err := d.writer.Batch(ctx, mutations[:count]); err != nil {
+		if err := d.writer.BatchByRange(ctx, mutations[:count]); err != nil {
 			return err
 		}
 		d.hasResponse.Store(true)

@@ -15,7 +15,7 @@ type suggestingWriter struct {
 	batches     [][]*bulkmoverpb.Mutation
 }
 
-func (w *suggestingWriter) Batch(_ context.Context, mutations []*bulkmoverpb.Mutation) error {
+func (w *suggestingWriter) BatchByRange(_ context.Context, mutations []*bulkmoverpb.Mutation) error {
 	w.batches = append(w.batches, mutations)
 	return nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
 // moveOptionFlags are the flags of every command that starts moves.
@@ -66,19 +69,33 @@ func addDetachFlag(cmd *cobra.Command, isDetached *bool) *cobra.Command {
 func newMoveStartCommand() *cobra.Command {
 	var flags moveStartFlags
 	var destination uint64
-	cmd := newClientCommand(&cobra.Command{
+	var encoding argumentEncoding
+	var rangeKey string
+	var cmd *cobra.Command
+	cmd = newClientCommand(&cobra.Command{
 		Use:   "start PARTITION --to G",
 		Short: "Move a partition to another group",
 		Long: `Move a partition to another group, and show the progress until the move ends, or until it is ready
-with --cutover manual. Ctrl-C only detaches. The exit code is 1 if the move aborts.`,
+with --cutover manual. Ctrl-C only detaches. The exit code is 1 if the move aborts.
+Without --range, a split partition gets one move for each range that is in another group.`,
 		Example: `  bulkmover move start users --to 2
   bulkmover move start users --to 2 --dry-run
+  bulkmover move start users --to 2 --range alice
   bulkmover move start users --to 2 --max-rate 80MB/s --cutover manual --keep-source 24h --detach`,
 		Args: requireArguments("PARTITION"),
 	}, func(in *invocation) error {
-		return flags.startMove(in,
-			&bulkmoverpb.StartMoveRequest{Partition: in.arguments[0], DestinationGroup: destination})
+		request := &bulkmoverpb.StartMoveRequest{Partition: in.arguments[0], DestinationGroup: destination}
+		if cmd.Flags().Changed("range") {
+			key, err := encoding.decode("--range", rangeKey)
+			if err != nil {
+				return err
+			}
+			request.RangeKey = append([]byte{}, key...)
+		}
+		return flags.startMove(in, request)
 	})
+	cmd.Flags().StringVar(&rangeKey, "range", "", "move only the range that holds `KEY`")
+	encoding.addFlag(cmd)
 	cmd.Flags().Uint64Var(&destination, "to", 0, "the ID of the destination group `G`")
 	requireFlags(cmd, "to")
 	return flags.addFlags(cmd)
@@ -105,9 +122,15 @@ func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMov
 	if request.Options, err = f.getOptions(); err != nil {
 		return err
 	}
-	move, err := in.client.Admin().StartMove(in.ctx, request)
-	if err != nil {
-		return err
+	start := in.client.Admin().StartMove
+	if request.RangeKey != nil {
+		start = in.client.Admin().StartRangeMove
+	}
+	move, err := start(in.ctx, request)
+	if bulkmoverpb.GetRefusal(err).GetRangeBounds() != nil && !f.isDryRun {
+		return f.moveAllRanges(in, request)
+	} else if err != nil {
+		return explainUnsupported("move start --range", err)
 	}
 	if move.Id == 0 {
 		return in.printDryRun(move)
@@ -119,9 +142,31 @@ func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMov
 	return in.followMove(move, f.isDetached || f.isDryRun)
 }
 
+// moveAllRanges runs request for each range of a split partition that is not at its destination.
+func (f *moveStartFlags) moveAllRanges(in *invocation, request *bulkmoverpb.StartMoveRequest) error {
+	partition, err := in.client.Admin().GetPartition(in.ctx, &bulkmoverpb.PartitionRequest{Name: request.Partition})
+	if err != nil {
+		return err
+	}
+	plan := &rebalance.Plan{ID: cmp.Or(request.RequestId, rand.Text())}
+	for _, part := range partition.Ranges {
+		if part.Group != request.DestinationGroup {
+			plan.Moves = append(plan.Moves, rebalance.NewMove(part, part.Group, request.DestinationGroup))
+		}
+	}
+	if len(plan.Moves) == 0 && request.RequestId == "" {
+		return fmt.Errorf("group %d already owns every range of partition %q", request.DestinationGroup, request.Partition)
+	}
+	return in.applyPlan(plan, request.Options, f.isDetached)
+}
+
 func describeMoveStart(move *bulkmoverpb.Move) string {
-	return fmt.Sprintf("Move %d: partition %q from group %d to group %d. Ctrl-C only detaches.",
-		move.Id, move.Partition, move.SourceGroup, move.DestinationGroup)
+	subject := fmt.Sprintf("partition %q", messagepb.GetPartitionName(move.Partition))
+	if move.Bounds != nil {
+		subject = fmt.Sprintf("range %s of %s", move.Bounds.Format(), subject)
+	}
+	return fmt.Sprintf("Move %d: %s from group %d to group %d. Ctrl-C only detaches.",
+		move.Id, subject, move.SourceGroup, move.DestinationGroup)
 }
 
 type dryRunView struct {
@@ -162,7 +207,7 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 		} else {
 			table.addLine("Dry run: the move passes every check. Nothing was changed.")
 		}
-		table.addRow("Partition:", view.Partition)
+		table.addRow("Partition:", view.label)
 		table.addRow("Groups:", fmt.Sprintf("%d -> %d", view.SourceGroup, view.DestinationGroup))
 		table.addRow("Size:", formatByteCount(view.TotalBytes))
 		if view.ReversesMoveID != 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/base/statustext"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
@@ -52,6 +53,10 @@ type moveView struct {
 	RequiredDiskBytes  uint64 `json:"required_disk_bytes"`
 	AvailableDiskBytes uint64 `json:"available_disk_bytes"`
 
+	// Range is absent unless the partition is split.
+	Range *boundsView `json:"range,omitempty"`
+
+	label    string
 	progress *bulkmoverpb.MoveProgress
 	state    bulkmoverpb.MoveState
 	hasEnded bool
@@ -69,7 +74,9 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 	progress, options := move.GetProgress(), move.GetOptions()
 	state := cmp.Or(progress.GetState(), bulkmoverpb.MoveState_MOVE_STATE_QUEUED)
 	view := moveView{
-		ID: move.Id, Partition: move.Partition, SourceGroup: move.SourceGroup, DestinationGroup: move.DestinationGroup,
+		ID: move.Id, Partition: messagepb.GetPartitionName(move.Partition),
+		Range: newBoundsView(move.Bounds), label: messagepb.FormatRangeLabel(move.Partition, move.Bounds),
+		SourceGroup: move.SourceGroup, DestinationGroup: move.DestinationGroup,
 		State: state.FormatName(), TimeLeftMs: progress.EstimateTimeLeftMs(),
 		CopiedBytes: progress.GetCopiedBytes(), TotalBytes: progress.GetTotalBytes(), Rate: progress.GetRate(),
 		LagWrites: progress.GetLagWrites(), LimitedBy: progress.GetLimitedBy(), CutoverMs: progress.GetCutoverMs(),
@@ -136,7 +143,7 @@ func writeMoveTable(table *textTable, moves []moveView) {
 		if move.TimeLeftMs > 0 {
 			timeLeft = textformat.FormatMilliseconds(move.TimeLeftMs)
 		}
-		table.addRow(move.ID, move.Partition, move.SourceGroup, move.DestinationGroup, move.State,
+		table.addRow(move.ID, move.label, move.SourceGroup, move.DestinationGroup, move.State,
 			move.formatCopied(move.CopiedBytes), rate, timeLeft)
 	}
 }
@@ -149,7 +156,7 @@ func (in *invocation) printMove(move *bulkmoverpb.Move, err error) error {
 	view := newMoveView(move)
 	return in.printResult(view, func(table *textTable) {
 		table.addRow("Move:", view.ID)
-		table.addRow("Partition:", view.Partition)
+		table.addRow("Partition:", view.label)
 		table.addRow("Groups:", fmt.Sprintf("%d -> %d", view.SourceGroup, view.DestinationGroup))
 		if view.ReversesMoveID != 0 {
 			table.addRow("Reverses move:", view.ReversesMoveID)

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 type partitionView struct {
@@ -22,15 +23,19 @@ type partitionView struct {
 	Load         loadView `json:"load"`
 	// UnavailableReason is set in a list if only the name, creation ID, group and epoch are known.
 	UnavailableReason string `json:"unavailable_reason,omitempty"`
+	// AtomicPrefix is empty until it is declared.
+	AtomicPrefix string      `json:"atomic_prefix"`
+	Ranges       []rangeView `json:"ranges"`
 }
 
 func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
 	return partitionView{
-		Name: partition.Name, CreationID: partition.CreationId, Group: partition.Group, Epoch: partition.Epoch,
+		Name: messagepb.GetPartitionName(partition.Name), CreationID: partition.CreationId, Group: partition.Group, Epoch: partition.Epoch,
 		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes,
 		Digest:      partition.Digest,
 		StoredBytes: partition.StoredBytes, Load: newLoadView(partition.Load),
 		UnavailableReason: partition.UnavailableReason,
+		AtomicPrefix:      partition.AtomicPrefix.Format(), Ranges: mapSlice(messagepb.FlattenRanges(partition), newRangeView),
 	}
 }
 
@@ -47,10 +52,14 @@ type verifiedReplicaView struct {
 	Digest   string `json:"digest"`
 	KeyCount uint64 `json:"key_count"`
 	Error    string `json:"error"`
+	// Range is absent unless the partition is split. Digest is then that of the range.
+	Range *boundsView `json:"range,omitempty"`
+
+	label, failure string
 }
 
 func newPartitionCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "partition", Short: "Create, inspect, verify and drop partitions"}
+	cmd := &cobra.Command{Use: "partition", Short: "Create, inspect, split, verify and drop partitions"}
 	cmd.AddCommand(
 		newPartitionCreateCommand(),
 		newClientCommand(&cobra.Command{
@@ -61,10 +70,11 @@ func newPartitionCommand() *cobra.Command {
 		}, runPartitionList),
 		newClientCommand(&cobra.Command{
 			Use:     "show NAME",
-			Short:   "Show a partition's owner, size and digest",
+			Short:   "Show a partition's owner, size, digest and ranges",
 			Example: "  bulkmover partition show users",
 			Args:    requireArguments("NAME"),
 		}, runPartitionShow),
+		newPartitionSetCommand(),
 		newPartitionDropCommand(),
 		newPartitionDiscardCopyCommand(),
 		newClientCommand(&cobra.Command{
@@ -80,22 +90,34 @@ func newPartitionCommand() *cobra.Command {
 
 func newPartitionCreateCommand() *cobra.Command {
 	var group uint64
+	var atomicPrefix atomicPrefixValue
 	cmd := newClientCommand(&cobra.Command{
 		Use:     "create NAME --group G",
 		Short:   "Create an empty partition",
 		Example: "  bulkmover partition create users --group 1",
 		Args:    requireArguments("NAME"),
 	}, func(in *invocation) error {
+		if atomicPrefix.prefix != nil {
+			if err := in.checkAtomicPrefixesSupported(); err != nil {
+				return err
+			}
+		}
 		partition, err := in.client.Admin().CreatePartition(in.ctx,
 			&bulkmoverpb.CreatePartitionRequest{Name: in.arguments[0], Group: group})
 		if err != nil {
 			return err
+		}
+		if atomicPrefix.prefix != nil {
+			if partition, err = in.setAtomicPrefix(partition.Name, atomicPrefix.prefix); err != nil {
+				return fmt.Errorf("the partition was created; set its atomic prefix with 'bulkmover partition set': %w", err)
+			}
 		}
 		return in.printResult(newPartitionView(partition), func(table *textTable) {
 			table.addLine("Created partition %q in group %d.", partition.Name, partition.Group)
 		})
 	})
 	cmd.Flags().Uint64Var(&group, "group", 0, "the ID of the data group `G` that owns the partition")
+	atomicPrefix.addFlag(cmd)
 	requireFlags(cmd, "group")
 	return cmd
 }
@@ -111,24 +133,24 @@ func runPartitionList(in *invocation) error {
 		table.addRow("NAME", "GROUP", "EPOCH", "VERSION", "KEYS", "SIZE", "DIGEST")
 		for _, view := range views {
 			if view.UnavailableReason != "" {
-				table.addRow(view.Name, view.Group, view.Epoch, "-", "-", "-", "unavailable: "+view.UnavailableReason)
+				table.addRow(view.Name, view.formatGroups(), view.Epoch, "-", "-", "-", "unavailable: "+view.UnavailableReason)
 				continue
 			}
-			table.addRow(view.Name, view.Group, view.Epoch, view.Version, view.KeyCount,
+			table.addRow(view.Name, view.formatGroups(), view.Epoch, view.Version, view.KeyCount,
 				formatByteCount(view.LogicalBytes), view.Digest)
 		}
 	})
 }
 
 func runPartitionShow(in *invocation) error {
-	partition, err := in.client.Admin().GetPartition(in.ctx, &bulkmoverpb.PartitionRequest{Name: in.arguments[0]})
+	partition, err := in.fetchPartition(in.arguments[0])
 	if err != nil {
 		return err
 	}
 	view := newPartitionView(partition)
 	return in.printResult(view, func(table *textTable) {
 		table.addRow("Name:", view.Name)
-		table.addRow("Group:", view.Group)
+		table.addRow("Group:", view.formatGroups())
 		table.addRow("Epoch:", view.Epoch)
 		table.addRow("Version:", view.Version)
 		table.addRow("Keys:", view.KeyCount)
@@ -137,6 +159,10 @@ func runPartitionShow(in *invocation) error {
 		table.addRow("Digest:", view.Digest)
 		table.addRow("Load:",
 			fmt.Sprintf("%.0f reads/s, %.0f writes/s", view.Load.ReadsPerSecond, view.Load.WritesPerSecond))
+		if view.AtomicPrefix != "" {
+			table.addRow("Atomic prefix:", view.AtomicPrefix)
+		}
+		view.writeRanges(table)
 	})
 }
 
@@ -171,38 +197,48 @@ func runPartitionVerify(in *invocation) error {
 	view := verificationView{
 		Name: verification.Name, Version: verification.Version, Digest: verification.Digest,
 		Consistent: verification.Consistent,
-		Replicas: mapSlice(verification.Replicas, func(replica *bulkmoverpb.Verification_Replica) verifiedReplicaView {
-			return verifiedReplicaView{
-				NodeID: replica.NodeId, Digest: replica.Digest, KeyCount: replica.KeyCount, Error: replica.Error,
-			}
-		}),
+		Replicas:   []verifiedReplicaView{},
+	}
+	parts := verification.Ranges
+	if len(parts) == 0 {
+		parts = []*bulkmoverpb.Verification{verification}
+	}
+	for _, part := range parts {
+		for _, replica := range part.Replicas {
+			view.Replicas = append(view.Replicas, newVerifiedReplicaView(part, replica))
+		}
 	}
 	err = in.printResult(view, func(table *textTable) {
 		table.addLine("Partition %q at version %d has digest %s.", view.Name, view.Version, view.Digest)
 		table.addRow("NODE", "KEYS", "DIGEST", "RESULT")
 		for _, replica := range view.Replicas {
-			table.addRow(replica.NodeID, replica.KeyCount, cmp.Or(replica.Digest, "-"),
-				cmp.Or(describeVerificationFailure(view, replica), "ok"))
+			table.addRow(replica.label, replica.KeyCount, cmp.Or(replica.Digest, "-"), cmp.Or(replica.failure, "ok"))
 		}
 	})
 	if err != nil || view.Consistent {
 		return err
 	}
 	for _, replica := range view.Replicas {
-		if failure := describeVerificationFailure(view, replica); failure != "" {
-			return fmt.Errorf("partition %q failed verification: node %d: %s", view.Name, replica.NodeID, failure)
+		if replica.failure != "" {
+			return fmt.Errorf("partition %q failed verification: node %s: %s", view.Name, replica.label, replica.failure)
 		}
 	}
 	return fmt.Errorf("partition %q failed verification", view.Name)
 }
 
-// describeVerificationFailure returns an empty string if replica was checked and agrees.
-func describeVerificationFailure(view verificationView, replica verifiedReplicaView) string {
-	switch {
-	case replica.Error != "":
-		return "not checked: " + replica.Error
-	case replica.Digest != view.Digest:
-		return "digest mismatch"
+// newVerifiedReplicaView takes a replica of part, which is a range or a partition that is not split.
+func newVerifiedReplicaView(part *bulkmoverpb.Verification, replica *bulkmoverpb.Verification_Replica) verifiedReplicaView {
+	view := verifiedReplicaView{
+		NodeID: replica.NodeId, Digest: replica.Digest, KeyCount: replica.KeyCount, Error: replica.Error,
+		Range: newBoundsView(part.Bounds), label: fmt.Sprint(replica.NodeId),
 	}
-	return ""
+	if part.Bounds != nil {
+		view.label += " " + part.Bounds.Format()
+	}
+	if replica.Error != "" {
+		view.failure = "not checked: " + replica.Error
+	} else if replica.Digest != part.Digest {
+		view.failure = "digest mismatch"
+	}
+	return view
 }

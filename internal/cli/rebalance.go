@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
@@ -130,7 +131,11 @@ func (in *invocation) printPlan(plan *rebalance.Plan) error {
 			table.addRow("PARTITION", "FROM", "TO", "LOAD", "SIZE")
 		}
 		for _, move := range plan.Moves {
-			table.addRow(move.Partition, move.SourceGroup, move.DestinationGroup, plan.Metric.FormatValue(move.Load),
+			label := move.Partition
+			if move.Range != "" {
+				label = messagepb.GetPartitionName(label) + " " + move.Range
+			}
+			table.addRow(label, move.SourceGroup, move.DestinationGroup, plan.Metric.FormatValue(move.Load),
 				formatByteCount(move.LogicalBytes))
 		}
 		table.addRow()

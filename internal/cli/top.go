@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
@@ -33,6 +34,8 @@ type topPartitionView struct {
 	GroupShare float64 `json:"group_share"`
 	// MoveID is 0 unless the partition is moving or queued to move.
 	MoveID uint64 `json:"move_id"`
+
+	label string
 }
 
 func addMetricFlag(cmd *cobra.Command, metric *rebalance.Metric) {
@@ -43,17 +46,24 @@ func addMetricFlag(cmd *cobra.Command, metric *rebalance.Metric) {
 func newTopCommand() *cobra.Command {
 	var metric rebalance.Metric
 	var limit uint32
-	var isWatching bool
+	var isWatching, showsKeys bool
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "top",
 		Short: "Show the most loaded groups and partitions",
 		Long: `Show the most loaded groups and partitions over the last 2 seconds. Except with --by size, the
-partitions are chosen among the 32 of each group that have the most requests.`,
-		Example: "  bulkmover top\n  bulkmover top --by writes --limit 20 --watch",
+partitions are chosen among the 32 of each group that have the most requests. Each range of a split
+partition has its own row. --keys watches the 8 most requested ones for a second.`,
+		Example: "  bulkmover top\n  bulkmover top --by writes --limit 20 --watch\n  bulkmover top --keys",
 		Args:    requireArguments(),
 	}, func(in *invocation) error {
 		for {
-			view, err := in.fetchTopView(metric, int(limit))
+			var view interface{ writeTables(*textTable) }
+			var err error
+			if showsKeys {
+				view, err = in.fetchTopKeysView(int(limit))
+			} else {
+				view, err = in.fetchTopView(metric, int(limit))
+			}
 			if err == nil {
 				if isWatching && !in.json && getTerminalWidth(in.stdout) > 0 {
 					fmt.Fprint(in.stdout, clearScreenSequence)
@@ -70,6 +80,7 @@ partitions are chosen among the 32 of each group that have the most requests.`,
 	})
 	addMetricFlag(cmd, &metric)
 	cmd.Flags().Uint32Var(&limit, "limit", 10, "show at most `N` groups and N partitions; 0 is no limit")
+	cmd.Flags().BoolVar(&showsKeys, "keys", false, "show the most requested keys and atomic prefixes instead")
 	cmd.Flags().BoolVar(&isWatching, "watch", false, "repeat every 2 seconds until Ctrl-C")
 	return cmd
 }
@@ -93,7 +104,7 @@ func (in *invocation) fetchTopView(metric rebalance.Metric, limit int) (topView,
 		if err != nil {
 			return topView{}, err
 		}
-		partitions = slices.DeleteFunc(listed.Partitions, func(partition *bulkmoverpb.Partition) bool {
+		partitions = slices.DeleteFunc(messagepb.FlattenRanges(listed.Partitions...), func(partition *bulkmoverpb.Partition) bool {
 			return partition.UnavailableReason != ""
 		})
 	}
@@ -112,7 +123,7 @@ func (in *invocation) fetchTopView(metric rebalance.Metric, limit int) (topView,
 		Partitions: mapSlice(selectMostLoaded(partitions, metric, limit),
 			func(partition *bulkmoverpb.Partition) topPartitionView {
 				return topPartitionView{newPartitionView(partition), getShare(partition,
-					groupLoads[partition.Group]), moveIDs[partition.Name]}
+					groupLoads[partition.Group]), moveIDs[partition.Name], messagepb.FormatRangeLabel(partition.Name, partition.Bounds)}
 			}),
 	}, nil
 }
@@ -154,6 +165,6 @@ func (v topView) writeTables(table *textTable) {
 		if partition.MoveID != 0 {
 			owner += fmt.Sprintf(" (move %d)", partition.MoveID)
 		}
-		addRow(partition.Load, partition.LogicalBytes, partition.GroupShare, partition.Name, owner)
+		addRow(partition.Load, partition.LogicalBytes, partition.GroupShare, partition.label, owner)
 	}
 }

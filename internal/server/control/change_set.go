@@ -7,10 +7,10 @@ import (
 // changeSet is one atomic change to the records.
 type changeSet struct {
 	*controlrecord.Changes
-	// intent is the handle of the creation or drop that the change begins; nil if none.
-	intent *partitionIntent
+	// intents has the handle of each creation, split or drop that the change begins, by name.
+	intents map[string]*partitionIntent
 }
 
 func newChangeSet(lastID uint64) *changeSet {
-	return &changeSet{Changes: controlrecord.NewChanges(lastID)}
+	return &changeSet{Changes: controlrecord.NewChanges(lastID), intents: map[string]*partitionIntent{}}
 }

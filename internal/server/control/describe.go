@@ -9,27 +9,37 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
-// GetPartition returns a linearizable summary from the partition's owner.
+// GetPartition returns a linearizable summary from the owner of each range.
 func (s *Service) GetPartition(
 	ctx context.Context, request *bulkmoverpb.PartitionRequest,
 ) (*bulkmoverpb.Partition, error) {
-	current, err := s.getConfirmedSession(ctx)
+	current, err := s.getSessionWithPartition(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
-	if current.getEntry(request.Name) == nil {
-		// Lookup decides whether the absence is final.
-		if _, err := s.Lookup(ctx, &bulkmoverpb.LookupRequest{Partition: request.Name}); err != nil {
-			return nil, err
-		}
+	if messagepb.IsRangeName(request.Name) {
+		return current.describePartition(ctx, request.Name)
 	}
-	return current.describePartition(ctx, request.Name)
+	return current.describeRanges(ctx, request.Name)
 }
 
+// getSessionWithPartition returns a confirmed session that has had an entry for name.
+func (s *Service) getSessionWithPartition(ctx context.Context, name string) (*session, error) {
+	current, err := s.getConfirmedSession(ctx)
+	if err == nil && current.getEntry(name) == nil {
+		// Lookup decides whether the absence is final.
+		_, err = s.Lookup(ctx, &bulkmoverpb.LookupRequest{Partition: name})
+	}
+	return current, err
+}
+
+// describePartition describes the one range with name.
 func (s *session) describePartition(ctx context.Context, name string) (partition *bulkmoverpb.Partition, err error) {
 	creationID := s.getCreationID(name)
 	err = s.callOwner(ctx, name, func(ctx context.Context, owner *group) error {
@@ -45,11 +55,7 @@ func (s *session) describePartition(ctx context.Context, name string) (partition
 
 // getCreationID returns 0 if the partition does not exist. Call it before asking the owner, so that the
 // figures of a dropped partition never get the ID of the one that replaced it.
-func (s *session) getCreationID(name string) uint64 { return getEntryCreationID(s.getEntry(name)) }
-
-func getEntryCreationID(entry *clusterpb.DirectoryEntry) uint64 {
-	return cmp.Or(entry.GetDroppedCreationId(), entry.GetOperationId())
-}
+func (s *session) getCreationID(name string) uint64 { return ownership.GetCreationID(s.getEntry(name)) }
 
 func (s *session) getEntry(name string) *clusterpb.DirectoryEntry {
 	s.mutex.RLock()
@@ -107,30 +113,29 @@ func (s *session) callOwner(
 	}
 }
 
-// VerifyPartition rescans every member's copy at one log index. The rescans have no timeout but ctx's.
-func (s *Service) VerifyPartition(
-	ctx context.Context, request *bulkmoverpb.PartitionRequest,
-) (*bulkmoverpb.Verification, error) {
-	current, err := s.beginAction(ctx, "VerifyPartition", request)
-	if err != nil {
-		return nil, err
-	}
+// verifyRange rescans every member's copy of the range with name at one log index. The result has its bounds from then
+// or later.
+func (s *Service) verifyRange(ctx context.Context, current *session, name string) (*bulkmoverpb.Verification, error) {
 	var nodes []*bulkmoverpb.NodeAddress
 	var groupID uint64
 	var proposal *clusterpb.ProposeResponse
-	err = current.callOwner(ctx, request.Name, func(ctx context.Context, owner *group) (err error) {
+	var bounds *bulkmoverpb.RangeBounds
+	err := current.callOwner(ctx, name, func(ctx context.Context, owner *group) (err error) {
 		// A recorded membership could omit a member, which would then pass unchecked.
 		if !current.refreshGroup(ctx, owner, time.Now()).isAnswered {
 			return bulkmoverpb.NewUnavailable("no leader reported the membership")
 		}
 		groupID, nodes = owner.id, current.getNodes(owner)
 		proposal, err = owner.leader.Propose(ctx, &clusterpb.Command{Kind: &clusterpb.Command_VerifyPartition{
-			VerifyPartition: &clusterpb.VerifyPartition{Partition: request.Name},
+			VerifyPartition: &clusterpb.VerifyPartition{Partition: name},
 		}})
 		if isRejected(err) {
 			// A read returns the redirect if the partition has moved.
-			_, readError := owner.describePartition(ctx, request.Name)
+			_, readError := owner.describePartition(ctx, name)
 			return cmp.Or(readError, err)
+		}
+		if err == nil {
+			bounds, err = current.getCurrentBounds(ctx, owner, name)
 		}
 		return err
 	})
@@ -143,7 +148,24 @@ func (s *Service) VerifyPartition(
 		calls.Go(func() { scans[index] = s.scanReplica(ctx, groupID, node, proposal) })
 	}
 	calls.Wait()
-	return buildVerification(request.Name, scans), nil
+	verification := buildVerification(name, scans)
+	verification.Bounds = bounds
+	return verification, nil
+}
+
+// getCurrentBounds returns the bounds of the range with name, with every split that owner has applied.
+func (s *session) getCurrentBounds(ctx context.Context, owner *group, name string) (*bulkmoverpb.RangeBounds, error) {
+	if s.findOldRecords() != "" {
+		described, err := owner.describePartition(ctx, name)
+		return described.GetBounds(), err
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	entry, err := s.findEntry(name)
+	if err != nil {
+		return nil, err
+	}
+	return entry.Bounds, s.checkNoUnfinishedSplit(entry)
 }
 
 // replicaScan is one member's answer to VerifyStore. Exactly one of response and err is set.
@@ -170,6 +192,13 @@ func (s *Service) scanReplica(
 func buildVerification(name string, scans []replicaScan) *bulkmoverpb.Verification {
 	var reference *clusterpb.Summary
 	highestCount := 0
+	for _, scan := range scans {
+		// Until a group has divided the digest after a split, only the scans can be compared.
+		if maintained := scan.response.GetMaintained(); maintained.GetProvisionalIndex() != 0 {
+			scan.response.Maintained = &clusterpb.Summary{Version: maintained.Version}
+			scan.response.Maintained.Add(scan.response.Scanned)
+		}
+	}
 	for _, candidate := range scans {
 		matchCount := 0
 		for _, scan := range scans {

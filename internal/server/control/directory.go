@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
@@ -64,6 +65,10 @@ func (s *session) checkCreationConfirmed(name string) error {
 }
 
 func newUnconfirmedCreationRefusal(entry *clusterpb.DirectoryEntry) error {
+	if ownership.IsUnfinishedSplit(entry) {
+		return bulkmoverpb.NewUnavailable("group %d has not confirmed the split of partition %q at key %.64q",
+			entry.Group, messagepb.GetPartitionName(entry.Name), entry.Bounds.StartKey)
+	}
 	return bulkmoverpb.NewUnavailable("group %d has not confirmed the creation of partition %q", entry.Group, entry.Name)
 }
 
@@ -76,6 +81,9 @@ func (s *session) getRoute(name string) (*bulkmoverpb.Route, error) {
 	}
 	owner := s.groups[entry.Group]
 	route := &bulkmoverpb.Route{Group: entry.Group, Epoch: entry.Epoch, Addresses: nodelist.ListAddresses(owner.record.Nodes)}
+	if entry.Bounds != nil {
+		route.RangeCount = uint32(1 + len(s.ranges[messagepb.GetPartitionName(name)]))
+	}
 	owner.mutex.Lock()
 	poll := owner.latest
 	owner.mutex.Unlock()
@@ -104,7 +112,7 @@ func (s *session) findEntry(name string) (*clusterpb.DirectoryEntry, error) {
 func (s *Service) CreatePartition(
 	ctx context.Context, request *bulkmoverpb.CreatePartitionRequest,
 ) (*bulkmoverpb.Partition, error) {
-	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
+	if err := validateWholePartition(request.Name); err != nil {
 		return nil, err
 	}
 	return runOrderedAction(ctx, s, "CreatePartition", controlrecord.FormatEntryKey(request.Name), request,
@@ -123,13 +131,17 @@ func (a *orderedAction) createPartition(
 		if err := a.checkDataGroup(request.Group); err != nil {
 			return err
 		}
-		switch entry := a.entries[request.Name]; {
+		entry := a.entries[request.Name]
+		if upper := a.ranges[request.Name]; entry == nil && len(upper) > 0 {
+			entry = upper[0] // Its drop is unfinished.
+		}
+		switch {
 		case entry == nil && a.isRepeated():
 			return bulkmoverpb.NewInvalid("group %d has rejected the creation of partition %q", request.Group, request.Name)
 		case entry == nil:
 		case entry.State == clusterpb.DirectoryEntry_STATE_DROPPING:
 			return bulkmoverpb.NewUnavailable("partition %q may still exist: group %d has not confirmed its drop",
-				entry.Name, entry.Group)
+				request.Name, entry.Group)
 		case a.isRepeated() && entry.Group == request.Group:
 			created, intent = entry, a.intents[entry.OperationId]
 			return nil
@@ -166,7 +178,7 @@ func (a *orderedAction) createPartition(
 func (s *Service) DropPartition(
 	ctx context.Context, request *bulkmoverpb.PartitionRequest,
 ) (*bulkmoverpb.Empty, error) {
-	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
+	if err := validateWholePartition(request.Name); err != nil {
 		return nil, err
 	}
 	return runOrderedAction(ctx, s, "DropPartition", controlrecord.FormatEntryKey(request.Name), request,
@@ -179,35 +191,45 @@ func (a *orderedAction) dropPartition(
 	if err := a.checkRecordsCurrent(ctx); err != nil {
 		return nil, err
 	}
-	var intent *partitionIntent
-	err := a.commitChanges(func(changes *changeSet) (err error) {
-		entry := a.entries[request.Name]
-		if entry == nil && a.isRepeated() {
-			return nil
-		} else if entry == nil {
+	var intents []*partitionIntent
+	err := a.commitChanges(func(changes *changeSet) error {
+		entries := a.getRecordsView().ListEntries(request.Name)
+		if len(entries) == 0 && !a.isRepeated() {
 			return newNotFound("partition %q does not exist", request.Name)
 		}
-		if id, isMoving := a.openMoveIDByPartition[entry.Name]; isMoving {
-			return bulkmoverpb.NewInvalid(
-				"partition %q cannot be dropped during move %d; cancel the move or wait for it", entry.Name, id)
+		for _, entry := range entries {
+			intent, err := a.beginDrop(changes, entry)
+			if err != nil {
+				return err
+			}
+			intents = append(intents, intent)
 		}
-		if err := a.checkNoPendingAbort(entry); err != nil {
-			return err
-		}
-		if entry.State == clusterpb.DirectoryEntry_STATE_DROPPING {
-			intent = a.intents[entry.OperationId]
-			return nil
-		}
-		intent, err = a.beginIntent(changes, changes.EditEntry(entry), clusterpb.DirectoryEntry_STATE_DROPPING)
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := a.waitForIntent(ctx, intent, "drop", request.Name); err != nil {
-		return nil, err
+	for _, intent := range intents {
+		if err := a.waitForIntent(ctx, intent, "drop", request.Name); err != nil {
+			return nil, err
+		}
 	}
 	return &bulkmoverpb.Empty{}, nil
+}
+
+// beginDrop returns the intent that drops the range of entry. It requires mutex.
+func (s *session) beginDrop(changes *changeSet, entry *clusterpb.DirectoryEntry) (*partitionIntent, error) {
+	if id, isMoving := s.openMoveIDByPartition[entry.Name]; isMoving {
+		return nil, bulkmoverpb.NewInvalid("partition %q cannot be dropped during move %d; cancel the move or wait for it",
+			messagepb.GetPartitionName(entry.Name), id)
+	}
+	if err := s.checkNoPendingAbort(entry); err != nil {
+		return nil, err
+	}
+	if entry.State == clusterpb.DirectoryEntry_STATE_DROPPING {
+		return s.intents[entry.OperationId], nil
+	}
+	return s.beginIntent(changes, changes.EditEntry(entry), clusterpb.DirectoryEntry_STATE_DROPPING)
 }
 
 // beginIntent turns entry, which is in changes, into an intent. It requires mutex.
@@ -219,8 +241,8 @@ func (s *session) beginIntent(
 	}
 	entry.DroppedCreationId = entry.OperationId
 	entry.State, entry.OperationId = state, s.allocateID(changes, entry.Group)
-	changes.intent = newPartitionIntent()
-	return changes.intent, nil
+	changes.intents[entry.Name] = newPartitionIntent()
+	return changes.intents[entry.Name], nil
 }
 
 func newPartitionIntent() *partitionIntent {
@@ -252,9 +274,10 @@ func (s *session) waitForIntent(ctx context.Context, intent *partitionIntent, op
 func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, intent *partitionIntent) {
 	s.entryChangedAt = time.Now()
 	delete(s.intents, s.entries[name].GetOperationId())
+	s.ranges.ReplaceEntry(s.entries[name], entry)
 	if entry == nil {
 		delete(s.entries, name)
-		s.recordDrop(name)
+		s.recordDrop(messagepb.GetPartitionName(name))
 		return
 	}
 	s.entries[name], s.groups[entry.Group].assignedAt = entry, time.Now()
@@ -272,7 +295,9 @@ func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, inten
 // commands by ID, so a repeated or delayed one has no effect.
 func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, intent *partitionIntent) {
 	isCreation, propose := entry.State == clusterpb.DirectoryEntry_STATE_CREATING, s.proposeDrop
-	if isCreation {
+	if ownership.IsUnfinishedSplit(entry) {
+		propose = s.proposeSplit
+	} else if isCreation {
 		propose = s.proposeCreation
 	}
 	rejection := propose(entry, owner)
@@ -287,6 +312,9 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 		case s.entries[entry.Name].GetOperationId() != entry.OperationId:
 			// A drop superseded the creation.
 		case isCreation && rejection == nil:
+			if ownership.IsUnfinishedSplit(entry) {
+				changes.EditEntry(s.getRecordsView().NarrowParent(entry))
+			}
 			changes.EditEntry(entry).State = clusterpb.DirectoryEntry_STATE_ACTIVE
 		default:
 			changes.Entries[entry.Name] = nil
@@ -299,13 +327,17 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 	}
 }
 
-// proposeCreation returns a rejection only once owner can never apply the creation. The first rejection does not show
-// that: its cause can pass while another attempt is still in flight.
 func (s *session) proposeCreation(entry *clusterpb.DirectoryEntry, owner *group) error {
 	s.waitForNameReuse(entry.Name)
 	creation := &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
 		CreatePartition: &clusterpb.CreatePartition{Partition: entry.Name, Id: entry.OperationId},
 	}}
+	return s.proposeOrFence(entry, owner, creation)
+}
+
+// proposeOrFence returns a rejection only once owner can never apply creation, which makes the store of entry. The first
+// rejection does not show that: its cause can pass while another attempt is still in flight.
+func (s *session) proposeOrFence(entry *clusterpb.DirectoryEntry, owner *group, creation *clusterpb.Command) error {
 	rejection := s.proposeUntilAnswered(entry, owner, creation)
 	if rejection == nil {
 		return nil

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
@@ -19,6 +21,20 @@ const maxRequestIDBytes = 512
 // StartMove returns once the move is durable in the control group: running if the limits admit it,
 // and otherwise queued.
 func (s *Service) StartMove(ctx context.Context, request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.Move, error) {
+	if request.RangeKey != nil {
+		return nil, bulkmoverpb.NewInvalid("range_key is only for StartRangeMove")
+	}
+	return s.startMove(ctx, request)
+}
+
+// StartRangeMove is StartMove for one range.
+func (s *Service) StartRangeMove(ctx context.Context, request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.Move, error) {
+	request = proto.CloneOf(request)
+	request.RangeKey = append([]byte{}, request.RangeKey...)
+	return s.startMove(ctx, request)
+}
+
+func (s *Service) startMove(ctx context.Context, request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.Move, error) {
 	if err := validateRequestID(request.RequestId); err != nil {
 		return nil, err
 	}
@@ -27,7 +43,7 @@ func (s *Service) StartMove(ctx context.Context, request *bulkmoverpb.StartMoveR
 		if err := bulkmoverpb.ValidatePartitionName(request.Partition); err != nil {
 			return nil, err
 		}
-		object = controlrecord.FormatEntryKey(request.Partition)
+		object = controlrecord.FormatEntryKey(messagepb.GetPartitionName(request.Partition))
 	}
 	return runOrderedAction(ctx, s, "StartMove", object, request,
 		(*orderedAction).startMove)
@@ -117,7 +133,7 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 	if id, isRepeated := s.moveIDByRequestID[request.RequestId]; isRepeated {
 		move := s.moves[id].Move
 		if move.ReversesMoveId != request.ReversesMoveId || request.ReversesMoveId == 0 &&
-			(move.Partition != request.Partition || move.DestinationGroup != request.DestinationGroup) {
+			(!movesRequestedRange(move, request) || move.DestinationGroup != request.DestinationGroup) {
 			return nil, bulkmoverpb.NewInvalid("request_id %q already started move %d of partition %q to group %d",
 				request.RequestId, id, move.Partition, move.DestinationGroup)
 		}
@@ -137,10 +153,11 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 		}
 		move.Partition, move.DestinationGroup = reversed.Partition, reversed.SourceGroup
 	}
-	entry, err := s.findEntry(move.Partition)
+	entry, err := s.findMovedEntry(move.Partition, request)
 	if err != nil {
 		return nil, err
 	}
+	move.Partition, move.Bounds = entry.Name, entry.Bounds
 	if err := checkExpectedEntry(entry, request); err != nil {
 		return nil, err
 	}
@@ -171,19 +188,47 @@ func (s *session) planMove(request *bulkmoverpb.StartMoveRequest) (*bulkmoverpb.
 	return move, nil
 }
 
+func movesRequestedRange(move *bulkmoverpb.Move, request *bulkmoverpb.StartMoveRequest) bool {
+	if request.RangeKey == nil {
+		return move.Partition == request.Partition
+	}
+	return messagepb.GetPartitionName(move.Partition) == request.Partition && move.Bounds.ContainsKey(request.RangeKey)
+}
+
+// findMovedEntry returns the range that request selects in the partition or range with name. It requires mutex.
+func (s *session) findMovedEntry(name string, request *bulkmoverpb.StartMoveRequest) (*clusterpb.DirectoryEntry, error) {
+	entry, err := s.findEntry(name)
+	switch {
+	case err != nil:
+		return nil, err
+	case request.ReversesMoveId != 0, request.RangeKey == nil && (messagepb.IsRangeName(name) || request.ExpectedEpoch != 0):
+	case request.RangeKey != nil:
+		if entry = s.getRecordsView().FindRange(name, request.RangeKey); entry == nil {
+			return nil, newNotFound("partition %q has no range with key %.64q", name, request.RangeKey)
+		}
+	case entry.Bounds != nil:
+		return nil, bulkmoverpb.ConvertToStatus(&messagepb.RefusalError{
+			Refusal: &messagepb.Refusal{Reason: messagepb.Refusal_REASON_INVALID, RangeBounds: entry.Bounds},
+			Message: fmt.Sprintf("partition %q is split into %d ranges, which move one by one; select one with "+
+				"'bulkmover move start --range KEY', or call StartRangeMove", name, 1+len(s.ranges[name])),
+		})
+	}
+	return entry, s.checkNoUnfinishedSplit(entry)
+}
+
 // checkExpectedEntry refuses a request that was planned before the partition was moved or created again.
 func checkExpectedEntry(entry *clusterpb.DirectoryEntry, request *bulkmoverpb.StartMoveRequest) error {
-	if expected := request.ExpectedCreationId; expected != 0 && expected != getEntryCreationID(entry) {
+	if expected := request.ExpectedCreationId; expected != 0 && expected != ownership.GetCreationID(entry) {
 		return bulkmoverpb.NewInvalid(
 			"partition %q was dropped and created again: its creation_id is %d, not the expected %d",
-			entry.Name, getEntryCreationID(entry), expected)
+			entry.Name, ownership.GetCreationID(entry), expected)
 	}
 	if expected := request.ExpectedSourceGroup; expected != 0 && expected != entry.Group {
 		return bulkmoverpb.NewInvalid("partition %q is in group %d, not in the expected group %d",
 			entry.Name, entry.Group, expected)
 	}
 	if expected := request.ExpectedEpoch; expected != 0 && expected != entry.Epoch {
-		return bulkmoverpb.NewInvalid("partition %q has moved away and back: its epoch is %d, not the expected %d",
+		return bulkmoverpb.NewInvalid("partition %q has been split, or has moved away and back: its epoch is %d, not the expected %d",
 			entry.Name, entry.Epoch, expected)
 	}
 	return nil
@@ -235,6 +280,11 @@ func (s *session) countQueuedMoves() (count int) {
 	return count
 }
 
+// hasRetentionExpired reports whether the keep_source_ms of a completed move has passed.
+func hasRetentionExpired(move *bulkmoverpb.Move) bool {
+	return uint64(max(time.Now().UnixMilli()-move.EndedUnixMs, 0)) >= move.Options.GetKeepSourceMs()
+}
+
 // findReversibleMove requires mutex.
 func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 	record, err := s.findMove(id)
@@ -244,13 +294,15 @@ func (s *session) findReversibleMove(id uint64) (*bulkmoverpb.Move, error) {
 	move := record.Move
 	// Until it expires or its source is removed, a move stays reversible even if a reverse move has replaced its kept
 	// copy.
-	hasExpired := uint64(max(time.Now().UnixMilli()-move.EndedUnixMs, 0)) >= move.Options.GetKeepSourceMs()
+	hasExpired := hasRetentionExpired(move)
 	switch {
 	case !ownership.IsCompleted(record):
 		return nil, bulkmoverpb.NewInvalid("move %d has not completed, so it cannot be reversed", id)
 	case s.entries[move.Partition].GetCompletedMoveId() != id:
 		return nil, bulkmoverpb.NewInvalid("move %d is not the latest completed move of partition %q",
 			id, move.Partition)
+	case !proto.Equal(s.entries[move.Partition].Bounds, move.Bounds):
+		return nil, bulkmoverpb.NewInvalid("move %d cannot be reversed: what it moved has been split since", id)
 	case s.describeNewerKeptCopy(id) != "":
 		return nil, bulkmoverpb.NewInvalid("move %d cannot be reversed: %s", id, s.describeNewerKeptCopy(id))
 	case move.Options.KeepSourceMs == 0 ||

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -33,11 +33,11 @@ func (s *Service) ListPartitions(
 	}
 	response := &bulkmoverpb.ListPartitionsResponse{}
 	var responseMutex sync.Mutex
-	calls, ctx := errgroup.WithContext(ctx)
+	calls, callContext := errgroup.WithContext(ctx)
 	calls.SetLimit(listConcurrency)
 	for owner, entries := range current.selectEntries(request) {
 		calls.Go(func() error {
-			partitions, err := current.describeGroupPartitions(ctx, owner, entries, request)
+			partitions, err := current.describeGroupPartitions(callContext, owner, entries, request)
 			if err != nil && request.GetAllowUnavailable() {
 				for _, entry := range entries {
 					partitions = append(partitions, describeUnavailablePartition(entry, err))
@@ -56,28 +56,32 @@ func (s *Service) ListPartitions(
 	if current.ctx.Err() != nil {
 		return nil, current.newEndedRefusal()
 	}
-	slices.SortFunc(response.Partitions, func(a, b *bulkmoverpb.Partition) int { return cmp.Compare(a.Name, b.Name) })
-	return response, nil
+	response.Partitions, err = current.joinListedRanges(ctx, response.Partitions, request.GetAllowUnavailable())
+	return response, err
 }
 
 // selectEntries returns the directory entries that request selects, by owner.
 func (s *session) selectEntries(request *bulkmoverpb.ListPartitionsRequest) map[*group][]*clusterpb.DirectoryEntry {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	var selected []*clusterpb.DirectoryEntry
+	selected := map[string][]*clusterpb.DirectoryEntry{}
 	for _, entry := range s.entries {
-		if entry.State != clusterpb.DirectoryEntry_STATE_CREATING && entry.Name >= request.GetStartName() {
-			selected = append(selected, entry)
+		name := messagepb.GetPartitionName(entry.Name)
+		if entry.State != clusterpb.DirectoryEntry_STATE_CREATING && name >= request.GetStartName() {
+			selected[name] = append(selected[name], entry)
 		}
 	}
-	if maxCount := int(request.GetMaxCount()); maxCount > 0 && len(selected) > maxCount {
-		slices.SortFunc(selected, func(a, b *clusterpb.DirectoryEntry) int { return cmp.Compare(a.Name, b.Name) })
-		selected = selected[:maxCount]
+	names := slices.Collect(maps.Keys(selected))
+	if maxCount := int(request.GetMaxCount()); maxCount > 0 && len(names) > maxCount {
+		slices.Sort(names)
+		names = names[:maxCount]
 	}
 	entriesByOwner := map[*group][]*clusterpb.DirectoryEntry{}
-	for _, entry := range selected {
-		owner := s.groups[entry.Group]
-		entriesByOwner[owner] = append(entriesByOwner[owner], entry)
+	for _, name := range names {
+		for _, entry := range selected[name] {
+			owner := s.groups[entry.Group]
+			entriesByOwner[owner] = append(entriesByOwner[owner], entry)
+		}
 	}
 	return entriesByOwner
 }
@@ -131,7 +135,7 @@ func (s *session) describeGroupPartitions(
 			case err != nil:
 				partition = describeUnavailablePartition(entry, err)
 			}
-			partition.CreationId, partitions[index] = getEntryCreationID(entry), partition
+			partition.CreationId, partitions[index] = ownership.GetCreationID(entry), partition
 			return nil
 		})
 	}
@@ -195,7 +199,7 @@ func (s *session) describeCopies(name string) (clauses string) {
 
 func describeUnavailablePartition(entry *clusterpb.DirectoryEntry, cause error) *bulkmoverpb.Partition {
 	return &bulkmoverpb.Partition{
-		Name: entry.Name, Group: entry.Group, Epoch: entry.Epoch, CreationId: getEntryCreationID(entry),
-		UnavailableReason: getMessage(cause),
+		Name: entry.Name, Group: entry.Group, Epoch: entry.Epoch, CreationId: ownership.GetCreationID(entry),
+		Bounds: entry.Bounds, AtomicPrefix: entry.AtomicPrefix, UnavailableReason: getMessage(cause),
 	}
 }

@@ -20,7 +20,7 @@ import (
 // getRecordsView requires mutex, and the result is valid only while that is held.
 func (s *session) getRecordsView() *ownership.Records {
 	return &ownership.Records{
-		LastID: s.lastID, IsOld: s.oldRecordsProof != "", Entries: s.entries, Moves: s.moves,
+		LastID: s.lastID, IsOld: s.oldRecordsProof != "", Entries: s.entries, Ranges: s.ranges, Moves: s.moves,
 		OpenMoveIDs: s.openMoveIDByPartition, RemovedGroupIDs: s.removedGroupIDs, Groups: groupTable{s},
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 )
@@ -35,7 +36,7 @@ func (s *session) applyReservedNames(removed *clusterpb.GroupRecord) {
 // checkNameNotReserved requires mutex.
 func (s *session) checkNameNotReserved(name string) error {
 	for groupID, names := range s.reservedNames {
-		if slices.Contains(names, name) {
+		if slices.ContainsFunc(names, func(reserved string) bool { return messagepb.GetPartitionName(reserved) == name }) {
 			return bulkmoverpb.NewInvalid("the removed group %d could still serve a partition %q; use another name, "+
 				"or start that group's nodes, with empty data directories if their disks are lost", groupID, name)
 		}

@@ -50,6 +50,7 @@ type session struct {
 	// reservedNames has the reserved_names of each removed group that has any.
 	reservedNames map[uint64][]string
 	entries       map[string]*clusterpb.DirectoryEntry
+	ranges        ownership.RangeIndex
 	moves         map[uint64]*clusterpb.MoveRecord
 	// entryChangedAt is when any entry last changed.
 	entryChangedAt time.Time
@@ -94,6 +95,7 @@ func newSession(ctx context.Context, config Config, term uint64) *session {
 		removedGroupIDs:       map[uint64]bool{},
 		reservedNames:         map[uint64][]string{},
 		entries:               map[string]*clusterpb.DirectoryEntry{},
+		ranges:                ownership.RangeIndex{},
 		moves:                 map[uint64]*clusterpb.MoveRecord{},
 		openMoveIDByPartition: map[string]uint64{},
 		moveIDByRequestID:     map[string]uint64{},
@@ -252,7 +254,7 @@ func (s *session) applyChanges(changes *changeSet) {
 		s.applyGroup(record)
 	}
 	for name, entry := range changes.Entries {
-		s.applyEntry(name, entry, changes.intent)
+		s.applyEntry(name, entry, changes.intents[name])
 	}
 	for _, id := range slices.Sorted(maps.Keys(changes.Moves)) {
 		s.applyMove(id, changes.Moves[id])

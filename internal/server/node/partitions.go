@@ -24,12 +24,14 @@ func (n *node) listOwnedPartitions() map[string]catalog.Ownership {
 
 func (n *node) describePartition(name string, owned catalog.Ownership, store *partition.Store) *bulkmoverpb.Partition {
 	_, loads := n.load.getLoads()
-	summary := store.GetState().Summary
+	state := store.GetState()
+	summary := state.Summary
 	return &bulkmoverpb.Partition{
 		Name: name, Group: n.config.Group, Epoch: owned.Epoch, Version: summary.GetVersion(),
 		KeyCount:     summary.GetKeyCount(),
 		LogicalBytes: summary.GetLogicalBytes(), Digest: summary.FormatDigest(),
 		StoredBytes: store.GetStoredBytes(), Load: loads[name],
+		Bounds: state.Bounds, AtomicPrefix: owned.AtomicPrefix, IsDigestProvisional: summary.GetProvisionalIndex() != 0,
 	}
 }
 
@@ -44,7 +46,7 @@ func (s peerServer) DescribePartitions(
 			return nil
 		})
 		if err == nil {
-			described.Epoch = owned.Epoch
+			described.Epoch, described.AtomicPrefix = owned.Epoch, owned.AtomicPrefix
 			response.Partitions = append(response.Partitions, described)
 		}
 		return err

@@ -29,10 +29,9 @@ func newControl(lastID uint64) *simulatedControl {
 
 // assignClaims adds an entry for each of claims.
 func (c *simulatedControl) assignClaims(claims ...Claim) {
-	c.Bounds = map[string]*clusterpb.KeyRange{}
 	for _, claim := range claims {
 		c.Entries[claim.Name] = &clusterpb.DirectoryEntry{Name: claim.Name, Group: claim.GroupID, Epoch: claim.Epoch, OperationId: 1}
-		c.Bounds[claim.Name] = claim.Bounds
+		c.Entries[claim.Name].Bounds = &messagepb.RangeBounds{StartKey: claim.Bounds.Start, EndKey: claim.Bounds.End}
 	}
 }
 

@@ -39,6 +39,13 @@ func (c Claim) equals(other Claim) bool {
 	return c == other && hasSameBounds
 }
 
+func toKeyRange(bounds *messagepb.RangeBounds) *clusterpb.KeyRange {
+	if bounds.IsFull() {
+		return nil
+	}
+	return &clusterpb.KeyRange{Start: bounds.StartKey, End: bounds.EndKey}
+}
+
 func toSet(bounds *clusterpb.KeyRange) keyrange.Set {
 	if bounds == nil {
 		return keyrange.NewFull()
@@ -61,7 +68,7 @@ type Inventory struct {
 	Claims []Claim
 }
 
-// NewInventory takes a status that has been requested with the list of owned partitions. Each of those has all keys.
+// NewInventory takes a status that has been requested with the list of owned partitions.
 func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 	inventory := &Inventory{
 		History: History{status.Incarnation, status.RestoreCount}, IsChecked: isChecked,
@@ -69,8 +76,10 @@ func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 		IncomingMoveIDs: status.Inventory.GetIncomingMoveIds(), OutgoingMoveIDs: status.Inventory.GetOutgoingMoveIds(),
 	}
 	for name, owned := range status.Inventory.GetOwnedPartitions() {
-		inventory.Claims = append(inventory.Claims,
-			Claim{GroupID: status.Id, Name: name, Partition: name, OperationID: owned.OperationId, Epoch: owned.Epoch})
+		inventory.Claims = append(inventory.Claims, Claim{
+			GroupID: status.Id, Name: name, Partition: messagepb.GetPartitionName(name), Bounds: toKeyRange(owned.Bounds),
+			OperationID: owned.OperationId, Epoch: owned.Epoch,
+		})
 	}
 	slices.SortFunc(inventory.Claims, func(a, b Claim) int { return cmp.Compare(a.Name, b.Name) })
 	return inventory

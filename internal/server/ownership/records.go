@@ -15,9 +15,8 @@ type Records struct {
 	// IsOld is whether a group has applied an operation that the records lack.
 	IsOld   bool
 	Entries map[string]*clusterpb.DirectoryEntry
-	// Bounds has the keys of each entry that does not cover all keys, by name.
-	Bounds map[string]*clusterpb.KeyRange
-	Moves  map[uint64]*clusterpb.MoveRecord
+	Ranges  RangeIndex
+	Moves   map[uint64]*clusterpb.MoveRecord
 	// OpenMoveIDs has the ID of the queued or running move of each name that has one.
 	OpenMoveIDs     map[string]uint64
 	RemovedGroupIDs map[uint64]bool

@@ -48,7 +48,7 @@ func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 func (d *decision) isAssigned(claim Claim) bool {
 	entry := d.Entries[claim.Name]
 	return entry.GetGroup() == claim.GroupID && claim.OperationID >= d.getMinStoreOperationID(entry) &&
-		claim.isWithin(d.Bounds[claim.Name])
+		claim.isWithin(toKeyRange(entry.Bounds))
 }
 
 // getMinStoreOperationID returns the lowest ID of a creation or move whose store can belong to entry.

@@ -173,11 +173,9 @@ func (c *Cluster) addMove(moved *partition, source, destination *group) {
 	destination.addPartition(moved)
 	destination.storeCount++
 	c.space.Reserve(destination.id, moved.getRequiredBytes())
-	c.moves = append(c.moves, Move{
-		Partition: moved.Name, CreationID: moved.CreationId, Epoch: moved.Epoch,
-		SourceGroup: source.id, DestinationGroup: destination.id,
-		Load: moved.load, LogicalBytes: moved.LogicalBytes,
-	})
+	planned := NewMove(moved.Partition, source.id, destination.id)
+	planned.Load = moved.load
+	c.moves = append(c.moves, planned)
 }
 
 func (c *Cluster) buildPlan(notes []string) *Plan {

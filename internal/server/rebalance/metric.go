@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 )
@@ -69,7 +70,7 @@ func (m Metric) FormatValue(value float64) string {
 	}
 }
 
-// Measure samples every partition for window, and returns the cluster at its end with each partition's
+// Measure samples every partition, or each of its ranges, for window, and returns the cluster at its end with each partition's
 // mean load. The partitions of an unavailable group count as empty and idle.
 func Measure(
 	ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, window time.Duration,
@@ -86,12 +87,13 @@ func Measure(
 		if err != nil {
 			return nil, err
 		}
-		for _, partition := range listed.Partitions {
+		ranges := messagepb.FlattenRanges(listed.Partitions...)
+		for _, partition := range ranges {
 			meanLoads[partition.Name] += metric.GetValue(partition) / float64(sampleCount)
 			meanCores[partition.Name] += partition.Load.GetUsedCores() / float64(sampleCount)
 		}
 		if index >= sampleCount {
-			cluster := newCluster(metric, status, listed.Partitions, meanLoads)
+			cluster := newCluster(metric, status, ranges, meanLoads)
 			cluster.usedCores = meanCores
 			return cluster, nil
 		}

@@ -32,7 +32,9 @@ type Plan struct {
 
 // Move is one proposed move.
 type Move struct {
+	// Partition is the name of a range if the partition is split. Range then describes that for the reader.
 	Partition string `json:"partition"`
+	Range     string `json:"range,omitempty"`
 	// CreationID tells the measured partition from a later one of the same name.
 	CreationID uint64 `json:"creation_id"`
 	// Epoch shows whether the partition has moved since. It is 0 in the plans of earlier releases.
@@ -41,6 +43,18 @@ type Move struct {
 	DestinationGroup uint64  `json:"destination_group"`
 	Load             float64 `json:"load"`
 	LogicalBytes     uint64  `json:"logical_bytes"`
+}
+
+// NewMove returns the move of moved, which is a range or a partition that is not split, without its load.
+func NewMove(moved *bulkmoverpb.Partition, sourceID, destinationID uint64) Move {
+	move := Move{
+		Partition: moved.Name, CreationID: moved.CreationId, Epoch: moved.Epoch,
+		SourceGroup: sourceID, DestinationGroup: destinationID, LogicalBytes: moved.LogicalBytes,
+	}
+	if moved.Bounds != nil {
+		move.Range = moved.Bounds.Format()
+	}
+	return move
 }
 
 // GroupProjection is a group before and after the plan. Both count the open moves as completed.

@@ -19,6 +19,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/base/statustext"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
@@ -51,6 +52,7 @@ var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMa
 	"formatLatency":      textformat.FormatLatency,
 	"formatMilliseconds": textformat.FormatMilliseconds,
 	"formatCount":        formatCount,
+	"formatRangeLabel":   messagepb.FormatRangeLabel,
 	"formatName":         formatName,
 	"formatPercent":      func(fraction float64) string { return fmt.Sprintf("%d%%", int(100*fraction)) },
 	"formatTime": func(unixMs int64) string {
