@@ -56,6 +56,9 @@ func (s peerService) Propose(ctx context.Context, command *clusterpb.Command) (*
 	if err := s.checkCommandVersion(command); err != nil {
 		return nil, messagepb.NewUnavailable("%v", err)
 	}
+	if _, canSplit := s.config.Storage.(SplittingStorage); !canSplit && command.GetSplitPartition() != nil {
+		return nil, messagepb.NewInvalid("%v", errCannotSplit)
+	}
 	result, err := s.config.Group.Propose(ctx, command)
 	return &clusterpb.ProposeResponse{
 		Index: result.Index, StoreId: result.StoreID, StoreLastIndex: result.StoreLastIndex,
@@ -152,6 +155,9 @@ func (s peerService) WatchStore(
 	if request.RequestsRescan && local != nil {
 		local.isRescanRequested.Store(true)
 	}
+	if request.RequestsDigestScan && report.State != nil {
+		local.requestedScanIndex.Store(report.State.Summary.ProvisionalIndex)
+	}
 	if request.WaitMs == 0 || report.State.GetAppliedIndex() > request.AfterIndex {
 		return report, nil
 	}
@@ -193,6 +199,7 @@ func (s peerService) buildStoreReport(
 		report.Store, local = current.GetStore(storeID), s.GetCopy(storeID)
 	})
 	local.FillReport(request, report)
+	s.fillDerivedStores(request.OriginMoveId, report)
 	return report, local
 }
 

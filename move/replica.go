@@ -109,7 +109,9 @@ type Replica struct {
 	// Its keys come from getRemovalKey.
 	removing map[uint64]chan struct{}
 
-	openSlots, repairSlots, verificationSlots *semaphore.Weighted
+	cloneMutexes [16]sync.Mutex
+
+	openSlots, repairSlots, verificationSlots, digestScanSlots *semaphore.Weighted
 	// queuedBytes is the size of the commands that the queues hold in memory.
 	queuedBytes atomic.Int64
 }
@@ -124,6 +126,7 @@ func New(config Config) *Replica {
 		copies: map[uint64]*StoreReplica{}, removing: map[uint64]chan struct{}{},
 		openSlots: semaphore.NewWeighted(maxConcurrentOpens), repairSlots: semaphore.NewWeighted(maxConcurrentRepairs),
 		verificationSlots: semaphore.NewWeighted(maxConcurrentVerifications),
+		digestScanSlots:   semaphore.NewWeighted(maxConcurrentVerifications),
 	}
 }
 
@@ -245,6 +248,9 @@ func (r *Replica) applyCommand(entry Entry, now time.Time) {
 	}
 	if effect.IsStoreCommand {
 		r.getOrStartCopy(effect.StoreID, 0).enqueueEntry(queued)
+	}
+	if effect.SecondStoreID != 0 {
+		r.getOrStartCopy(effect.SecondStoreID, effect.SecondStoreBaseIndex).enqueueEntry(queued)
 	}
 	if isWrite {
 		return

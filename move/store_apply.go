@@ -72,6 +72,10 @@ func (c *StoreReplica) applyCommand(store Store, entry storemachine.Entry) error
 	switch kind := entry.Command.Kind.(type) {
 	case *clusterpb.Command_Ingest:
 		return c.applyIngest(store, entry.Index, kind.Ingest)
+	case *clusterpb.Command_SplitPartition:
+		return c.applySplit(store, entry.Index, kind.SplitPartition)
+	case *clusterpb.Command_AdjustDigest:
+		return c.applyAdjustDigest(store, entry.Index, kind.AdjustDigest)
 	case *clusterpb.Command_VerifyPartition:
 		if err := c.takeSnapshot(store, entry.Index); err != nil {
 			return err

@@ -54,8 +54,11 @@ func (c *StoreReplica) runRepair() error {
 			loggedReason = reason
 			c.logger.Warn("the repair is waiting", "reason", reason)
 		}
-		return running.Step(c.describeLocal())
+		return c.mayHaveClone.Load() || running.Step(c.describeLocal())
 	})
+	if c.mayHaveClone.Load() {
+		return nil // The clone can have most of the records.
+	}
 	if !running.IsFinished {
 		return fmt.Errorf("the repair made no progress for %s", repair.StallTimeout)
 	}
@@ -178,6 +181,12 @@ func (c *StoreReplica) applyRepair(ctx context.Context, request *clusterpb.Apply
 	}
 	if err := beginRepair(store, store.GetState().AppliedIndex); err != nil {
 		return err
+	}
+	if peer := request.SplitState; peer.GetSplitIndex() > store.GetState().SplitIndex {
+		narrow := func(state *clusterpb.StoreState) error { return storemachine.NarrowForRepair(state, peer) }
+		if err := c.narrowStore(store, peer.SplitIndex, narrow); err != nil {
+			return err
+		}
 	}
 	if err := c.applyTransfer(store, store.GetState().AppliedIndex, request.GetTransfer()); err != nil {
 		return err

@@ -85,6 +85,12 @@ type StoreReplica struct {
 	latestFileWait atomic.Pointer[fileWait]
 	// repairExportedAt is the time of the latest export for a peer's repair, or nil.
 	repairExportedAt atomic.Pointer[time.Time]
+	// mayHaveClone is true until useClone has looked for the store's latest clone.
+	mayHaveClone atomic.Bool
+	// parentLaggingSince is zero until isCloneExpected has found a lagging parent. Only run's goroutine uses it.
+	parentLaggingSince time.Time
+	// requestedScanIndex is the provisional index of the latest summary whose correction the leader has requested.
+	requestedScanIndex atomic.Uint64
 
 	mutex sync.Mutex
 	// machine decides every step. Only withMachine uses it.
@@ -99,6 +105,8 @@ type usablePeriod struct {
 	isDamaged atomic.Bool
 	// incompleteRescan is the result of the latest rescan. It is nil if there was none, or if it matched the digest.
 	incompleteRescan atomic.Pointer[incompleteRescan]
+	// digestCorrection is the result of the latest scan of a provisional summary, or nil.
+	digestCorrection atomic.Pointer[clusterpb.DigestCorrection]
 	// catchUpIndex is the store's last command at the first collectSuperseded of the period, or 0. Only that uses it.
 	catchUpIndex uint64
 }
@@ -157,7 +165,7 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 		return
 	}
 	state := store.GetState()
-	report.CopiedBytes, report.HasFullCoverage = state.Summary.GetLogicalBytes(), keyrange.IsFull(state.Coverage)
+	report.CopiedBytes, report.HasFullCoverage = state.Summary.EstimateLogicalBytes(), keyrange.IsFull(state.Coverage)
 	if c.GetStore() == store && !c.isFoundDamaged(store) && state.Repair == nil && state.AppliedIndex > 0 {
 		report.State = state
 	} else if c.isOutdatedCopy(store, state) {
@@ -170,6 +178,7 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 		if rescan := period.incompleteRescan.Load(); rescan != nil {
 			report.UnreadableRecords = rescan.unreadableRecords
 		}
+		report.DigestCorrection = period.getDigestCorrection(report.State)
 	}
 	// A copy that the damage stops waits for the file that replaces the table.
 	report.WaitingForFile = report.WaitingForFile || report.HasDamagedTable && c.isFailing.Load()
@@ -297,6 +306,7 @@ func (c *StoreReplica) run() {
 	c.usable.Store(nil)
 	c.dropCommands(math.MaxUint64)
 	c.changed.Broadcast()
+	c.cloneIfRemoved()
 	// The lock waits for a deletion that collectSuperseded has started.
 	c.supersededMutex.Lock()
 	defer c.supersededMutex.Unlock()
@@ -311,12 +321,18 @@ func (c *StoreReplica) step() error {
 	}
 	store := c.getOpenStore()
 	if store == nil && !c.isDamaged.Load() {
+		if isHandled, err := c.stepSplitOffStore(); isHandled || err != nil {
+			return err
+		}
 		return c.openWithRetries()
 	}
 	if store != nil && c.isFoundDamaged(store) {
 		c.isDamaged.Store(true)
 	} else if store != nil {
 		c.checkRecords(store)
+	}
+	if c.mayHaveClone.Load() && (c.isDamaged.Load() || c.isHistoryChecked.Load()) {
+		return c.useClone()
 	}
 	if c.isDamaged.Load() {
 		err := c.runRepair()

@@ -33,11 +33,16 @@ func (r *Replica) runRescans(ctx context.Context) {
 	slots := semaphore.NewWeighted(maxConcurrentVerifications)
 	for notify.Sleep(ctx, rescanPollInterval) == nil {
 		for _, existing := range r.ListCopies() {
-			if !existing.isRescanDue() || existing.isRescanning.Swap(true) {
+			isDigestScan := existing.isDigestScanDue()
+			if !isDigestScan && !existing.isRescanDue() || existing.isRescanning.Swap(true) {
 				continue
 			}
 			rescans.Go(func() {
 				defer existing.isRescanning.Store(false)
+				if isDigestScan {
+					existing.runDigestScan(ctx)
+					return
+				}
 				if slots.Acquire(ctx, 1) != nil {
 					return
 				}
@@ -56,6 +61,9 @@ func (c *StoreReplica) isRescanDue() bool {
 	if period == nil || period.store.GetState().PendingRescanCount == 0 && !c.isRescanRequested.Load() {
 		return false
 	}
+	if period.store.GetState().Summary.IsProvisional() {
+		return false // There is no digest to compare the records with yet.
+	}
 	report := &clusterpb.StoreReport{}
 	c.FillReport(nil, report)
 	return report.HasFullCoverage && (!report.HasDamagedTable || period.isAwaitingRescan() || c.isRescanRequested.Load())
@@ -72,6 +80,10 @@ func (c *StoreReplica) rescanStore(ctx context.Context) error {
 	view, err := c.openView(ctx, 0)
 	if err != nil {
 		return err
+	}
+	if view.GetState().Summary.IsProvisional() {
+		view.Close()
+		return nil
 	}
 	state, isRequested, startedAt := view.GetState(), c.isRescanRequested.Load(), time.Now()
 	var scanned *clusterpb.Summary
@@ -113,7 +125,7 @@ func (c *StoreReplica) newScanPacer() pacing.Pacer {
 }
 
 // scanView returns the summary of the records in view, which is of the store of period. If they differ from the
-// view's own summary, the store stops serving, also after a restart, and is replaced.
+// view's own exact summary, the store stops serving, also after a restart, and is replaced.
 func (c *StoreReplica) scanView(
 	ctx context.Context, period *usablePeriod, view View, pacer pacing.Pacer,
 ) (*clusterpb.Summary, error) {
@@ -125,7 +137,7 @@ func (c *StoreReplica) scanView(
 		c.recordDamage(period, err)
 		return nil, err
 	}
-	if maintained := view.GetState().Summary; !scanned.HasSameRecords(maintained) {
+	if maintained := view.GetState().Summary; !maintained.IsProvisional() && !scanned.HasSameRecords(maintained) {
 		// The replicas compare only maintained digests, and an incremental repair would keep these records.
 		c.logger.Error("the records differ from the store's digest, and will be copied again",
 			"digest", scanned.FormatDigest(), "expected_digest", maintained.FormatDigest())

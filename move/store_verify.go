@@ -92,7 +92,7 @@ func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clust
 	}
 	defer c.replica.verificationSlots.Release(1)
 	scanned, err := c.scanView(ctx, period, view, c.newScanPacer())
-	if err == nil && scanned.HasSameRecords(view.GetState().Summary) {
+	if summary := view.GetState().Summary; err == nil && (summary.IsProvisional() || scanned.HasSameRecords(summary)) {
 		err = c.checkFiles(ctx, view)
 	}
 	if err != nil {

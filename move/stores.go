@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -54,6 +55,7 @@ func (r *Replica) newCopy(id, lastIndex uint64) *StoreReplica {
 		stopped: make(chan struct{}), wake: make(chan struct{}, 1), machine: storemachine.New(lastIndex),
 	}
 	created.termStart.Store(r.catalog.GetLastTermStart())
+	created.mayHaveClone.Store(len(r.catalog.GetStore(id).GetSplits().GetAncestors()) > 0)
 	return created
 }
 
@@ -131,7 +133,7 @@ func (r *Replica) deleteFiles(id uint64) error {
 	if err := r.config.Staging.RemoveStore(r.ctx, id, pacer); err != nil {
 		return err
 	}
-	if err := r.deleteSupersededFiles(r.ctx, id); err != nil {
+	if err := errors.Join(r.removeClone(id), r.deleteSupersededFiles(r.ctx, id)); err != nil {
 		return err
 	}
 	return r.getStorage().RemoveStore(r.ctx, id, pacer)

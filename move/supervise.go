@@ -43,11 +43,15 @@ func (r *Replica) runTerm(ctx context.Context, leadership Leadership) {
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// running has the move IDs that have a worker. A group is never both ends of one move.
+	// running has the move IDs that have a worker. A group is never both ends of one move. The divider has ID 0.
 	var running sync.Map
 	startOnce := func(id uint64, run func()) {
 		if _, isRunning := running.LoadOrStore(id, true); !isRunning {
 			workers.Go(func() {
+				// The catalog can have given the worker new work between its last step and the deletion.
+				if id == 0 {
+					defer r.changed.Broadcast()
+				}
 				defer running.Delete(id)
 				run()
 			})
@@ -60,6 +64,9 @@ func (r *Replica) runTerm(ctx context.Context, leadership Leadership) {
 		r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 			for _, id := range current.ListUnfinishedMoves() {
 				startOnce(id, func() { r.runMover(ctx, id) })
+			}
+			if len(current.GetProvisionalStores()) > 0 {
+				startOnce(0, func() { r.runDivider(ctx) })
 			}
 			for _, name := range current.ListPartitions(catalog.Incoming) {
 				id := current.GetPartition(name).Incoming.Id

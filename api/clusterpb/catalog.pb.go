@@ -617,7 +617,9 @@ type StoreRecord struct {
 	// Absent if the store has all keys and no atomic prefix.
 	Range *RangeDescriptor `protobuf:"bytes,310,opt,name=range,proto3" json:"range,omitempty"`
 	// Absent if the store has not been split or split off in this group.
-	Splits        *SplitHistory `protobuf:"bytes,311,opt,name=splits,proto3" json:"splits,omitempty"`
+	Splits *SplitHistory `protobuf:"bytes,311,opt,name=splits,proto3" json:"splits,omitempty"`
+	// For a store that was split off: the move that had brought its records to this group, if any.
+	OriginMove    *IncomingMove `protobuf:"bytes,312,opt,name=origin_move,json=originMove,proto3" json:"origin_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *StoreRecord) GetRange() *RangeDescriptor {
 func (x *StoreRecord) GetSplits() *SplitHistory {
 	if x != nil {
 		return x.Splits
+	}
+	return nil
+}
+
+func (x *StoreRecord) GetOriginMove() *IncomingMove {
+	if x != nil {
+		return x.OriginMove
 	}
 	return nil
 }
@@ -3511,13 +3520,15 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\fSTATE_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eSTATE_INCOMING\x10\x01\x12\x11\n" +
 	"\rSTATE_SERVING\x10\x02\x12\x10\n" +
-	"\fSTATE_FROZEN\x10\x03\"\xc5\x01\n" +
+	"\fSTATE_FROZEN\x10\x03\"\x8b\x02\n" +
 	"\vStoreRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12<\n" +
 	"\x05range\x18\xb6\x02 \x01(\v2%.bulkmover.cluster.v1.RangeDescriptorR\x05range\x12;\n" +
-	"\x06splits\x18\xb7\x02 \x01(\v2\".bulkmover.cluster.v1.SplitHistoryR\x06splits\"\x9b\x04\n" +
+	"\x06splits\x18\xb7\x02 \x01(\v2\".bulkmover.cluster.v1.SplitHistoryR\x06splits\x12D\n" +
+	"\vorigin_move\x18\xb8\x02 \x01(\v2\".bulkmover.cluster.v1.IncomingMoveR\n" +
+	"originMove\"\x9b\x04\n" +
 	"\fIncomingMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06source\x18\x02 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x06source\x12%\n" +
@@ -3843,68 +3854,69 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	8,  // 10: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
 	47, // 11: bulkmover.cluster.v1.StoreRecord.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
 	48, // 12: bulkmover.cluster.v1.StoreRecord.splits:type_name -> bulkmover.cluster.v1.SplitHistory
-	5,  // 13: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	49, // 14: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 15: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	50, // 16: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
-	9,  // 17: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	1,  // 18: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	49, // 19: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	49, // 20: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	47, // 21: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	51, // 22: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	13, // 23: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	14, // 24: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	15, // 25: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	18, // 26: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	16, // 27: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 28: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	19, // 29: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	20, // 30: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	21, // 31: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	22, // 32: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	23, // 33: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	24, // 34: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	25, // 35: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	26, // 36: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	27, // 37: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	28, // 38: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	29, // 39: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	30, // 40: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	31, // 41: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	32, // 42: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
-	35, // 43: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	33, // 44: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	34, // 45: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
-	44, // 46: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
-	12, // 47: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
-	17, // 48: bulkmover.cluster.v1.Command.hold_changes:type_name -> bulkmover.cluster.v1.HoldChanges
-	52, // 49: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
-	53, // 50: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
-	54, // 51: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
-	36, // 52: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
-	49, // 53: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	49, // 54: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 55: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 56: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	47, // 57: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	55, // 58: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	49, // 59: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	46, // 60: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 61: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	40, // 62: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	41, // 63: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	42, // 64: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
-	5,  // 65: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 66: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 67: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 68: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	56, // 69: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	8,  // 13: bulkmover.cluster.v1.StoreRecord.origin_move:type_name -> bulkmover.cluster.v1.IncomingMove
+	5,  // 14: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	49, // 15: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 16: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
+	50, // 17: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	9,  // 18: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	1,  // 19: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
+	49, // 20: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	49, // 21: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	47, // 22: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	51, // 23: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	13, // 24: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	14, // 25: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	15, // 26: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	18, // 27: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	16, // 28: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 29: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	19, // 30: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	20, // 31: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	21, // 32: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	22, // 33: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	23, // 34: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	24, // 35: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	25, // 36: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	26, // 37: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	27, // 38: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	28, // 39: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	29, // 40: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	30, // 41: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	31, // 42: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	32, // 43: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
+	35, // 44: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	33, // 45: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	34, // 46: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
+	44, // 47: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	12, // 48: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
+	17, // 49: bulkmover.cluster.v1.Command.hold_changes:type_name -> bulkmover.cluster.v1.HoldChanges
+	52, // 50: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
+	53, // 51: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
+	54, // 52: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
+	36, // 53: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
+	49, // 54: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	49, // 55: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 56: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 57: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	47, // 58: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	55, // 59: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	49, // 60: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	46, // 61: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 62: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	40, // 63: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	41, // 64: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	42, // 65: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
+	5,  // 66: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 67: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 68: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 69: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	56, // 70: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }

@@ -1421,8 +1421,12 @@ type WatchStoreRequest struct {
 	EstimateWrittenBytes bool `protobuf:"varint,6,opt,name=estimate_written_bytes,json=estimateWrittenBytes,proto3" json:"estimate_written_bytes,omitempty"`
 	// Makes the receiver recompute its digest from its records, because a copy of them had another digest.
 	RequestsRescan bool `protobuf:"varint,20,opt,name=requests_rescan,json=requestsRescan,proto3" json:"requests_rescan,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Makes the receiver scan its records for digest_correction, if its summary is provisional.
+	RequestsDigestScan bool `protobuf:"varint,310,opt,name=requests_digest_scan,json=requestsDigestScan,proto3" json:"requests_digest_scan,omitempty"`
+	// When set, the report counts the stores that splits have made of this move's records.
+	OriginMoveId  uint64 `protobuf:"varint,311,opt,name=origin_move_id,json=originMoveId,proto3" json:"origin_move_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchStoreRequest) Reset() {
@@ -1504,6 +1508,20 @@ func (x *WatchStoreRequest) GetRequestsRescan() bool {
 	return false
 }
 
+func (x *WatchStoreRequest) GetRequestsDigestScan() bool {
+	if x != nil {
+		return x.RequestsDigestScan
+	}
+	return false
+}
+
+func (x *WatchStoreRequest) GetOriginMoveId() uint64 {
+	if x != nil {
+		return x.OriginMoveId
+	}
+	return 0
+}
+
 type StoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The catalog's applied index, and its content for this partition and store.
@@ -1554,8 +1572,13 @@ type StoreReport struct {
 	ExportsChunks bool `protobuf:"varint,170,opt,name=exports_chunks,json=exportsChunks,proto3" json:"exports_chunks,omitempty"`
 	// Whether the node also fetches no committed file while disk_low. One of the previous release fills its disk with them.
 	KeepsDiskMargin bool `protobuf:"varint,220,opt,name=keeps_disk_margin,json=keepsDiskMargin,proto3" json:"keeps_disk_margin,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present once a requested scan has ended, while state has the same provisional_index.
+	DigestCorrection *DigestCorrection `protobuf:"bytes,310,opt,name=digest_correction,json=digestCorrection,proto3" json:"digest_correction,omitempty"`
+	// The stores of the request's origin_move_id, and how many of them this replica has read back since its activation.
+	DerivedStoreCount         uint32 `protobuf:"varint,311,opt,name=derived_store_count,json=derivedStoreCount,proto3" json:"derived_store_count,omitempty"`
+	ReadBackDerivedStoreCount uint32 `protobuf:"varint,312,opt,name=read_back_derived_store_count,json=readBackDerivedStoreCount,proto3" json:"read_back_derived_store_count,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1775,6 +1798,27 @@ func (x *StoreReport) GetKeepsDiskMargin() bool {
 		return x.KeepsDiskMargin
 	}
 	return false
+}
+
+func (x *StoreReport) GetDigestCorrection() *DigestCorrection {
+	if x != nil {
+		return x.DigestCorrection
+	}
+	return nil
+}
+
+func (x *StoreReport) GetDerivedStoreCount() uint32 {
+	if x != nil {
+		return x.DerivedStoreCount
+	}
+	return 0
+}
+
+func (x *StoreReport) GetReadBackDerivedStoreCount() uint32 {
+	if x != nil {
+		return x.ReadBackDerivedStoreCount
+	}
+	return 0
 }
 
 // ChangeBacklog measures the writes to a store after a log index.
@@ -2514,7 +2558,9 @@ type ApplyRepairRequest struct {
 	//	*ApplyRepairRequest_RestartIndex
 	//	*ApplyRepairRequest_Transfer
 	//	*ApplyRepairRequest_Finish
-	Kind          isApplyRepairRequest_Kind `protobuf_oneof:"kind"`
+	Kind isApplyRepairRequest_Kind `protobuf_oneof:"kind"`
+	// With transfer: the state of an exporter that has applied a later split than the copy, which is narrowed first.
+	SplitState    *StoreState `protobuf:"bytes,310,opt,name=split_state,json=splitState,proto3" json:"split_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2579,6 +2625,13 @@ func (x *ApplyRepairRequest) GetFinish() *StoreState {
 		if x, ok := x.Kind.(*ApplyRepairRequest_Finish); ok {
 			return x.Finish
 		}
+	}
+	return nil
+}
+
+func (x *ApplyRepairRequest) GetSplitState() *StoreState {
+	if x != nil {
+		return x.SplitState
 	}
 	return nil
 }
@@ -2744,7 +2797,7 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\x1a\x1eclusterpb/shutdown_token.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\x1a\x1eclusterpb/shutdown_token.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\"\x84\r\n" +
 	"\rReplicaStatus\x12\x17\n" +
@@ -2869,7 +2922,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"maintained\x18\x01 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\n" +
 	"maintained\x127\n" +
-	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\x90\x02\n" +
+	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\xea\x02\n" +
 	"\x11WatchStoreRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x1f\n" +
@@ -2878,8 +2931,9 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12#\n" +
 	"\rchanges_after\x18\x05 \x01(\x04R\fchangesAfter\x124\n" +
 	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\x12'\n" +
-	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescanJ\x04\b\x15\x10\x16\"\x83\n" +
-	"\n" +
+	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescan\x121\n" +
+	"\x14requests_digest_scan\x18\xb6\x02 \x01(\bR\x12requestsDigestScan\x12%\n" +
+	"\x0eorigin_move_id\x18\xb7\x02 \x01(\x04R\foriginMoveIdJ\x04\b\x15\x10\x16\"\xcd\v\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -2911,7 +2965,10 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\fis_restoring\x18* \x01(\bR\visRestoring\x12G\n" +
 	"\x0eoutdated_state\x18n \x01(\v2 .bulkmover.cluster.v1.StoreStateR\routdatedState\x12&\n" +
 	"\x0eexports_chunks\x18\xaa\x01 \x01(\bR\rexportsChunks\x12+\n" +
-	"\x11keeps_disk_margin\x18\xdc\x01 \x01(\bR\x0fkeepsDiskMarginJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x81\x01\n" +
+	"\x11keeps_disk_margin\x18\xdc\x01 \x01(\bR\x0fkeepsDiskMargin\x12T\n" +
+	"\x11digest_correction\x18\xb6\x02 \x01(\v2&.bulkmover.cluster.v1.DigestCorrectionR\x10digestCorrection\x12/\n" +
+	"\x13derived_store_count\x18\xb7\x02 \x01(\rR\x11derivedStoreCount\x12A\n" +
+	"\x1dread_back_derived_store_count\x18\xb8\x02 \x01(\rR\x19readBackDerivedStoreCountJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
@@ -2971,11 +3028,13 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fcompleted_bytes\x18\x01 \x01(\x04R\x0ecompletedBytes\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
 	"isFinished\x12<\n" +
-	"\x06export\x18\x03 \x01(\v2$.bulkmover.cluster.v1.ExportResponseR\x06export\"\xbd\x01\n" +
+	"\x06export\x18\x03 \x01(\v2$.bulkmover.cluster.v1.ExportResponseR\x06export\"\x81\x02\n" +
 	"\x12ApplyRepairRequest\x12%\n" +
 	"\rrestart_index\x18\x01 \x01(\x04H\x00R\frestartIndex\x12<\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.TransferH\x00R\btransfer\x12:\n" +
-	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finishB\x06\n" +
+	"\x06finish\x18\x03 \x01(\v2 .bulkmover.cluster.v1.StoreStateH\x00R\x06finish\x12B\n" +
+	"\vsplit_state\x18\xb6\x02 \x01(\v2 .bulkmover.cluster.v1.StoreStateR\n" +
+	"splitStateB\x06\n" +
 	"\x04kind*c\n" +
 	"\bPriority\x12\x11\n" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
@@ -3047,12 +3106,13 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*PartitionRecord)(nil),           // 46: bulkmover.cluster.v1.PartitionRecord
 	(*StoreRecord)(nil),               // 47: bulkmover.cluster.v1.StoreRecord
 	(*StoreState)(nil),                // 48: bulkmover.cluster.v1.StoreState
-	(*KeyRange)(nil),                  // 49: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 50: bulkmover.cluster.v1.Transfer
-	(*messagepb.Mutation)(nil),        // 51: bulkmover.v1.Mutation
-	(*File)(nil),                      // 52: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 53: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 54: bulkmover.cluster.v1.SnapshotBound
+	(*DigestCorrection)(nil),          // 49: bulkmover.cluster.v1.DigestCorrection
+	(*KeyRange)(nil),                  // 50: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 51: bulkmover.cluster.v1.Transfer
+	(*messagepb.Mutation)(nil),        // 52: bulkmover.v1.Mutation
+	(*File)(nil),                      // 53: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 54: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 55: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	34, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
@@ -3089,30 +3149,32 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	19, // 31: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
 	45, // 32: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
 	48, // 33: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 34: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	49, // 35: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	49, // 36: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	33, // 37: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 38: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	50, // 39: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	48, // 40: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	51, // 41: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	52, // 42: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	52, // 43: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	25, // 44: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 45: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	25, // 46: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	23, // 47: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	50, // 48: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	48, // 49: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	53, // 50: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	53, // 51: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	54, // 52: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	49, // 34: bulkmover.cluster.v1.StoreReport.digest_correction:type_name -> bulkmover.cluster.v1.DigestCorrection
+	50, // 35: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	50, // 36: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	50, // 37: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	33, // 38: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 39: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	51, // 40: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	48, // 41: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	52, // 42: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	53, // 43: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	53, // 44: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	25, // 45: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 46: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	25, // 47: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	23, // 48: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	51, // 49: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	48, // 50: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	48, // 51: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
+	54, // 52: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	54, // 53: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	55, // 54: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -3122,6 +3184,7 @@ func file_clusterpb_peer_proto_init() {
 	}
 	file_clusterpb_catalog_proto_init()
 	file_clusterpb_leadership_proto_init()
+	file_clusterpb_split_proto_init()
 	file_clusterpb_store_proto_init()
 	file_clusterpb_group_progress_proto_init()
 	file_clusterpb_shutdown_token_proto_init()

@@ -93,13 +93,10 @@ type SplitHistory struct {
 	LastIndex uint64 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The nearest stores that this one descends from, its parent first. Empty if a creation or a move made the store.
 	Ancestors []*SplitHistory_Ancestor `protobuf:"bytes,2,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	// With ancestors: the move that brought the records to this group, and its IncomingMove.activated_index; 0 if none did.
-	OriginMoveId         uint64 `protobuf:"varint,3,opt,name=origin_move_id,json=originMoveId,proto3" json:"origin_move_id,omitempty"`
-	OriginActivatedIndex uint64 `protobuf:"varint,4,opt,name=origin_activated_index,json=originActivatedIndex,proto3" json:"origin_activated_index,omitempty"`
 	// The Summary.provisional_index of a copy that has applied all of the store's commands.
-	ProvisionalIndex uint64 `protobuf:"varint,5,opt,name=provisional_index,json=provisionalIndex,proto3" json:"provisional_index,omitempty"`
+	ProvisionalIndex uint64 `protobuf:"varint,3,opt,name=provisional_index,json=provisionalIndex,proto3" json:"provisional_index,omitempty"`
 	// The provisional summaries of the stores with one digest_group_id have an exact sum. 0 if this store is in no such set.
-	DigestGroupId uint64 `protobuf:"varint,6,opt,name=digest_group_id,json=digestGroupId,proto3" json:"digest_group_id,omitempty"`
+	DigestGroupId uint64 `protobuf:"varint,4,opt,name=digest_group_id,json=digestGroupId,proto3" json:"digest_group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,20 +143,6 @@ func (x *SplitHistory) GetAncestors() []*SplitHistory_Ancestor {
 		return x.Ancestors
 	}
 	return nil
-}
-
-func (x *SplitHistory) GetOriginMoveId() uint64 {
-	if x != nil {
-		return x.OriginMoveId
-	}
-	return 0
-}
-
-func (x *SplitHistory) GetOriginActivatedIndex() uint64 {
-	if x != nil {
-		return x.OriginActivatedIndex
-	}
-	return 0
 }
 
 func (x *SplitHistory) GetProvisionalIndex() uint64 {
@@ -548,15 +531,13 @@ const file_clusterpb_split_proto_rawDesc = "" +
 	"\x0fRangeDescriptor\x121\n" +
 	"\x06bounds\x18\x01 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12?\n" +
 	"\ratomic_prefix\x18\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x12(\n" +
-	"\x10atomic_prefix_id\x18\x03 \x01(\x04R\x0eatomicPrefixId\"\xf1\x02\n" +
+	"\x10atomic_prefix_id\x18\x03 \x01(\x04R\x0eatomicPrefixId\"\x95\x02\n" +
 	"\fSplitHistory\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12I\n" +
-	"\tancestors\x18\x02 \x03(\v2+.bulkmover.cluster.v1.SplitHistory.AncestorR\tancestors\x12$\n" +
-	"\x0eorigin_move_id\x18\x03 \x01(\x04R\foriginMoveId\x124\n" +
-	"\x16origin_activated_index\x18\x04 \x01(\x04R\x14originActivatedIndex\x12+\n" +
-	"\x11provisional_index\x18\x05 \x01(\x04R\x10provisionalIndex\x12&\n" +
-	"\x0fdigest_group_id\x18\x06 \x01(\x04R\rdigestGroupId\x1aF\n" +
+	"\tancestors\x18\x02 \x03(\v2+.bulkmover.cluster.v1.SplitHistory.AncestorR\tancestors\x12+\n" +
+	"\x11provisional_index\x18\x03 \x01(\x04R\x10provisionalIndex\x12&\n" +
+	"\x0fdigest_group_id\x18\x04 \x01(\x04R\rdigestGroupId\x1aF\n" +
 	"\bAncestor\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1f\n" +
 	"\vsplit_index\x18\x02 \x01(\x04R\n" +

@@ -28,6 +28,15 @@ func (s *Summary) HasSameRecords(other *Summary) bool {
 		s.GetKeyCount() == other.GetKeyCount() && s.GetLogicalBytes() == other.GetLogicalBytes()
 }
 
+// IsProvisional reports whether a split has left s, which may be nil, different from the summary of its store's records.
+func (s *Summary) IsProvisional() bool { return s.GetProvisionalIndex() != 0 }
+
+// EstimateKeyCount is KeyCount, or 0 if deletions have taken a provisional one below that.
+func (s *Summary) EstimateKeyCount() uint64 { return uint64(max(int64(s.GetKeyCount()), 0)) }
+
+// EstimateLogicalBytes is EstimateKeyCount for LogicalBytes.
+func (s *Summary) EstimateLogicalBytes() uint64 { return uint64(max(int64(s.GetLogicalBytes()), 0)) }
+
 // Add adds the records of other, which must be disjoint from those of s.
 func (s *Summary) Add(other *Summary) {
 	var carry uint64

@@ -108,8 +108,9 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 		effect.RetainChangesUntilUnixMs, effect.HoldChangesUntilUnixMs = c.recordStoreCommand(effect.StoreID, index)
 	}
 	if effect.SecondStoreID != 0 {
-		retainUntilUnixMs, _ := c.recordStoreCommand(effect.SecondStoreID, index)
+		retainUntilUnixMs, holdUntilUnixMs := c.recordStoreCommand(effect.SecondStoreID, index)
 		effect.RetainChangesUntilUnixMs = max(effect.RetainChangesUntilUnixMs, retainUntilUnixMs)
+		effect.HoldChangesUntilUnixMs = max(effect.HoldChangesUntilUnixMs, holdUntilUnixMs)
 	}
 	c.removeStoreRecord(effect.RemovedStoreID)
 	return effect, nil

@@ -94,7 +94,7 @@ func splitStoreRecord(
 	inherited := upper.Splits.Ancestors[:min(len(upper.Splits.Ancestors), maxAncestorCount-1)]
 	upper.Splits.Ancestors = append([]*clusterpb.SplitHistory_Ancestor{{StoreId: record.StoreId, SplitIndex: index}}, inherited...)
 	if incoming := record.Incoming; incoming.GetActivatedIndex() != 0 {
-		upper.Splits.OriginMoveId, upper.Splits.OriginActivatedIndex = incoming.Id, incoming.ActivatedIndex
+		upper.OriginMove = proto.CloneOf(incoming)
 	}
 	return upper
 }
@@ -164,8 +164,8 @@ func (c *Catalog) ListSplitOffStores(id, after, through uint64) (ids []uint64) {
 func (c *Catalog) ListDerivedStores(moveID uint64) (activatedIndexes map[uint64]uint64) {
 	activatedIndexes = map[uint64]uint64{}
 	for id, store := range c.state.Stores {
-		if moveID != 0 && store.Splits.GetOriginMoveId() == moveID && c.findRetainingMove(id) == nil {
-			activatedIndexes[id] = store.Splits.OriginActivatedIndex
+		if moveID != 0 && store.OriginMove.GetId() == moveID && c.findRetainingMove(id) == nil {
+			activatedIndexes[id] = store.OriginMove.ActivatedIndex
 		}
 	}
 	return activatedIndexes

@@ -6,7 +6,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
-	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
@@ -26,8 +25,7 @@ func (m *Mover) stepCopy() {
 	}
 	state := m.destination.state
 	hasChunksLeft := !keyrange.IsFull(state.Coverage)
-	if !hasChunksLeft && storemachine.IsComparable(state.Move) &&
-		!state.Summary.HasSameContent(state.Move.ExporterSummary) {
+	if !hasChunksLeft && m.isComparable() && !state.Summary.HasSameContent(state.Move.ExporterSummary) {
 		m.recoverFromMismatch(state.Move.ExporterSummary, state.Summary)
 		return
 	}

@@ -103,12 +103,18 @@ func (c *cutoverState) abortAttempt(now time.Time) {
 // latest change batch.
 func (m *Mover) isCaughtUp() bool {
 	state := m.destination.state
-	return keyrange.IsFull(state.GetCoverage()) && storemachine.IsComparable(state.Move) && state.Summary.HasSameContent(state.Move.ExporterSummary)
+	return keyrange.IsFull(state.GetCoverage()) && m.isComparable() && state.Summary.HasSameContent(state.Move.ExporterSummary)
+}
+
+// isComparable reports whether a destination that has all chunks must have the source's summary of the latest change batch.
+func (m *Mover) isComparable() bool {
+	checkpoint := m.destination.state.GetMove()
+	return storemachine.IsComparable(checkpoint) && !checkpoint.ExporterSummary.IsProvisional()
 }
 
 // stepCatchUp sends change batches until the next one is predicted to be short, and then freezes.
 func (m *Mover) stepCatchUp() {
-	if !m.isCaughtUp() {
+	if !m.isCaughtUp() && !m.destination.state.Move.ExporterSummary.IsProvisional() {
 		m.startChanges(0)
 		return
 	}
@@ -169,6 +175,8 @@ const manualCutoverReason = "manual cutover"
 func (m *Mover) findCutoverWaitReason() string {
 	own := m.sources.Find(m.config.Address.GetNodeID())
 	switch options := m.move.Spec.Options; {
+	case m.destination.state.GetMove().GetExporterSummary().IsProvisional():
+		return "the source is scanning a split range for its digest"
 	case options.GetHoldCutover():
 		m.cutover.batchLimitIncrease, m.cutover.majorityCurrentAt = 0, time.Time{}
 		return manualCutoverReason

@@ -35,7 +35,9 @@ type destination struct {
 }
 
 func newDestination(calls *transfer.Calls, spec *clusterpb.MoveSpec) destination {
-	return destination{moveID: spec.Id, watcher: transfer.NewWatcher(calls, spec.Partition, 0), proposer: proposer{calls: calls}}
+	watcher := transfer.NewWatcher(calls, spec.Partition, 0)
+	watcher.OriginMoveID = spec.Id
+	return destination{moveID: spec.Id, watcher: watcher, proposer: proposer{calls: calls}}
 }
 
 // step absorbs new reports, and watches the members that they list as well as the nodes of group.
@@ -186,6 +188,16 @@ func (d *destination) isReadBackByEveryReplica() bool {
 	return d.isActivated() && !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
 		replica, activatedIndex := d.watcher.Find(member.NodeId), d.latest.Partition.Incoming.ActivatedIndex
 		return !d.hasApplied(replica, activatedIndex) || replica.Report.ReadBackIndex < activatedIndex
+	})
+}
+
+// areDerivedStoresReadBack reports whether each member has read back every store that the destination has split off the
+// partition since the move.
+func (d *destination) areDerivedStoresReadBack() bool {
+	count := d.latest.GetDerivedStoreCount()
+	return count == 0 || !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
+		replica := d.watcher.Find(member.NodeId)
+		return !replica.IsLive || replica.Report.DerivedStoreCount != count || replica.Report.ReadBackDerivedStoreCount != count
 	})
 }
 

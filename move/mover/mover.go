@@ -173,13 +173,15 @@ func (m *Mover) abortIfTooLarge(requiredBytes uint64) bool {
 }
 
 func getRequiredBytes(source *clusterpb.StoreReport) uint64 {
-	return messagepb.GetRequiredDiskBytes(source.StoredBytes, source.State.Summary.GetLogicalBytes(), source.State.Summary.GetKeyCount())
+	return messagepb.GetRequiredDiskBytes(source.StoredBytes, source.State.Summary.EstimateLogicalBytes(), source.State.Summary.EstimateKeyCount())
 }
 
 // proposeBeginIncoming adds the move's identity to begin, and starts a session for the store that results.
 func (m *Mover) proposeBeginIncoming(begin *clusterpb.BeginIncoming) {
 	begin.MoveId, begin.Partition, begin.Source, begin.Epoch = m.move.Spec.Id, m.move.Spec.Partition, m.sourceGroup, m.move.Epoch
 	begin.PreservesPreviousMove, begin.PreservesKeptCopy, begin.OriginStartId = true, true, m.move.Spec.OriginStartId
+	// A source replica that has yet to apply a split must export nothing.
+	begin.Range, begin.StartIndex = m.move.Range, max(begin.StartIndex, m.move.StartIndex)
 	command := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}
 	propose := m.proposeAtDestination
 	if begin.ReversesMoveId != 0 {
@@ -228,8 +230,12 @@ func (m *Mover) stepDecided() {
 func (m *Mover) stepRetained() {
 	m.destination.watcher.Interval = idleWatchInterval
 	spec, deadline, isReadBack := m.move.Spec, getKeepDeadline(m.move), m.destination.isReadBackByEveryReplica()
+	isSuperseded := m.destination.isMoveSuperseded()
+	if !m.destination.areDerivedStoresReadBack() {
+		isReadBack, isSuperseded = false, false
+	}
 	switch {
-	case m.destination.isMoveSuperseded() || m.calls.Now.UnixMilli() >= deadline && isReadBack:
+	case isSuperseded || m.calls.Now.UnixMilli() >= deadline && isReadBack:
 		release := &clusterpb.ReleaseSource{MoveId: spec.Id, Revision: spec.Revision}
 		m.proposeAtSource(&clusterpb.Command{Kind: &clusterpb.Command_ReleaseSource{ReleaseSource: release}}, nil)
 	case isReadBack && m.move.HasReverseCheckpoint && !m.move.IsReadBack:

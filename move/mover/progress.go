@@ -108,7 +108,7 @@ func estimateLagWrites(source, destination *clusterpb.StoreState, writesPerEntry
 func (m *Mover) getCopiedAndTotalBytes() (copiedBytes, totalBytes uint64) {
 	state := m.destination.state
 	copiedBytes = state.GetSummary().GetLogicalBytes()
-	totalBytes = m.sources.GetNewestReport().GetState().GetSummary().GetLogicalBytes()
+	totalBytes = m.sources.GetNewestReport().GetState().GetSummary().EstimateLogicalBytes()
 	if m.sendsOnlyChanges() {
 		copiedBytes, totalBytes = m.getAppliedChangeBytes(state), m.copy.changeEstimate.totalBytes
 	}

@@ -154,7 +154,7 @@ func (r *Repair) Step(local Local) (isDone bool) {
 	case r.stepReplacement(local, exporters):
 	default:
 		if !isApplying {
-			r.applyStagedItems()
+			r.applyStagedItems(local.State.GetSplitIndex())
 		}
 		r.startItems(position)
 	}
@@ -206,8 +206,8 @@ func (r *Repair) startApply(request *clusterpb.ApplyRepairRequest, handle func(e
 	})
 }
 
-// applyStagedItems applies every staged chunk in one step, or else the next change batch.
-func (r *Repair) applyStagedItems() {
+// applyStagedItems applies every staged chunk in one step, or else the next change batch. splitIndex is the copy's.
+func (r *Repair) applyStagedItems(splitIndex uint64) {
 	var items []*transfer.Item
 	combined := &clusterpb.Transfer{}
 	for _, item := range r.session.Items {
@@ -224,11 +224,15 @@ func (r *Repair) applyStagedItems() {
 	if len(items) == 0 {
 		return
 	}
+	request := &clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Transfer{Transfer: combined}}
 	for _, item := range items {
 		item.Phase = transfer.Applying
 		r.observePeerState(item.ExporterState)
+		if item.ExporterState.GetSplitIndex() > splitIndex {
+			request.SplitState, splitIndex = item.ExporterState, item.ExporterState.SplitIndex
+		}
 	}
-	r.startApply(&clusterpb.ApplyRepairRequest{Kind: &clusterpb.ApplyRepairRequest_Transfer{Transfer: combined}},
+	r.startApply(request,
 		func(err error) {
 			r.finishState = nil
 			for _, item := range items {

@@ -104,5 +104,5 @@ func (r *Repair) resetSession() {
 // estimateRequiredBytes returns the disk space of a full copy. There must be an exporter.
 func (r *Repair) estimateRequiredBytes() uint64 {
 	report, state := r.getExporterReport()
-	return messagepb.GetRequiredDiskBytes(report.StoredBytes, state.Summary.GetLogicalBytes(), state.Summary.GetKeyCount())
+	return messagepb.GetRequiredDiskBytes(report.StoredBytes, state.Summary.EstimateLogicalBytes(), state.Summary.EstimateKeyCount())
 }

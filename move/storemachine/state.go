@@ -23,10 +23,10 @@ var (
 	ErrDigestMismatch = errors.New("record digest differs from the peer's")
 )
 
-// CopyState returns a state whose scalar fields, summary and record check may be modified. Its coverage, history and
+// CopyState returns a state whose scalar fields, summary and record check may be modified. Its coverage, bounds, history and
 // checkpoints are shared with state, so they may only be replaced.
 func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
-	summary := &clusterpb.Summary{Version: state.Summary.Version}
+	summary := &clusterpb.Summary{Version: state.Summary.Version, ProvisionalIndex: state.Summary.ProvisionalIndex}
 	summary.Add(state.Summary)
 	if table := state.Summary.Results; table != nil {
 		summary.Results = &clusterpb.ResultTable{
@@ -53,6 +53,8 @@ func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 		HasWrongRecords:         state.HasWrongRecords,
 		IsDisputed:              state.IsDisputed,
 		RecordCheck:             copyRecordCheck(state),
+		Bounds:                  state.Bounds,
+		SplitIndex:              state.SplitIndex,
 	}
 }
 
@@ -104,6 +106,7 @@ func ApplyStateCommand(state *clusterpb.StoreState, index uint64, command *clust
 	case *clusterpb.Command_BeginIncoming:
 		// The store keeps its records and coverage, which are the base of a reverse move.
 		state.Move = &clusterpb.Checkpoint{ChangesThrough: kind.BeginIncoming.StartIndex}
+		state.Bounds = kind.BeginIncoming.Range.GetBounds()
 	case *clusterpb.Command_Activate:
 		if !hasCommittedSummary(state, kind.Activate.Summary) {
 			return fmt.Errorf("activate at index %d: %w", index, ErrDigestMismatch)
@@ -171,14 +174,20 @@ func FinishRepair(state, peer *clusterpb.StoreState) error {
 	if err := checkRepairResult(state, peer); err != nil {
 		return err
 	}
-	if state.IsSummaryUnknown {
+	if adoptsPeerSummary(state, peer) {
 		state.Summary, state.IsSummaryUnknown = proto.CloneOf(peer.GetSummary()), false
 		state.PendingRescanCount++
 	}
 	state.AppliedIndex, state.Summary.Version = peer.GetAppliedIndex(), peer.GetSummary().GetVersion()
 	state.Move, state.Repair, state.IsDisputed = peer.GetMove(), nil, peer.GetIsDisputed()
+	state.Bounds = peer.GetBounds()
 	state.ChangeIndexFloor, state.ChangeIndexTrimmedBytes = state.AppliedIndex, state.ChangeIndexAddedBytes
 	return nil
+}
+
+// adoptsPeerSummary reports whether the summary of state says nothing about its equality with peer. A rescan then checks that.
+func adoptsPeerSummary(state, peer *clusterpb.StoreState) bool {
+	return state.IsSummaryUnknown || state.Summary.ProvisionalIndex != peer.GetSummary().GetProvisionalIndex()
 }
 
 func checkRepairResult(state, peer *clusterpb.StoreState) error {
@@ -194,7 +203,9 @@ func checkRepairResult(state, peer *clusterpb.StoreState) error {
 	case !keyrange.Contains(state.Coverage, peer.GetCoverage()...) ||
 		!keyrange.Contains(peer.GetCoverage(), state.Coverage...):
 		return fmt.Errorf("%w: coverage differs from the peer's at index %d", ErrNotConverged, peerIndex)
-	case !state.IsSummaryUnknown && !state.Summary.HasSameRecords(peer.GetSummary()):
+	case state.SplitIndex != peer.GetSplitIndex():
+		return fmt.Errorf("%w: split at index %d, and the peer at index %d", ErrNotConverged, state.SplitIndex, peer.GetSplitIndex())
+	case !adoptsPeerSummary(state, peer) && !state.Summary.HasSameRecords(peer.GetSummary()):
 		return fmt.Errorf("%w at index %d: %s with %d keys, expected %s with %d keys", ErrDigestMismatch, peerIndex,
 			state.Summary.FormatDigest(), state.Summary.KeyCount,
 			peer.GetSummary().FormatDigest(), peer.GetSummary().GetKeyCount())

@@ -82,7 +82,7 @@ func PlanTransfer(
 	accepted, afterChunks = &clusterpb.Transfer{}, CopyState(state)
 	checkpoint := GetCheckpoint(state)
 	for _, chunk := range transfer.GetChunks() {
-		if acceptsChunk(afterChunks.Coverage, checkpoint, chunk) {
+		if acceptsChunk(afterChunks.Coverage, checkpoint, chunk) && !precedesSplit(state, chunk.SnapshotIndex) {
 			accepted.Chunks = append(accepted.Chunks, chunk)
 			afterChunks.Coverage, checkpoint = advanceByChunk(afterChunks.Coverage, checkpoint, chunk)
 			afterChunks.Summary.Add(chunk.Summary)
@@ -90,7 +90,7 @@ func PlanTransfer(
 	}
 	setCheckpoint(afterChunks, checkpoint)
 	if acceptsChanges(afterChunks.Coverage, checkpoint, transfer.GetChanges()) &&
-		continuesResults(state.Summary.Results, transfer.Changes) {
+		continuesResults(state.Summary.Results, transfer.Changes) && !precedesSplit(state, transfer.Changes.SnapshotIndex) {
 		accepted.Changes = transfer.Changes
 	}
 	return accepted, afterChunks

@@ -48,6 +48,8 @@ type Watcher struct {
 	Interval time.Duration
 	// ChangesAfter, unless it is 0, makes the reports measure the changes after that log index.
 	ChangesAfter uint64
+	// OriginMoveID is as in clusterpb.WatchStoreRequest.
+	OriginMoveID uint64
 }
 
 // NewWatcher returns a Watcher for store storeID, or for the partition's current store if it is 0.
@@ -80,7 +82,7 @@ func (w *Watcher) Step(addresses []clusterpb.PeerAddress) {
 }
 
 func (w *Watcher) startWatch(replica *WatchedReplica) {
-	request := &clusterpb.WatchStoreRequest{Partition: w.partition, StoreId: w.storeID, ChangesAfter: w.ChangesAfter}
+	request := &clusterpb.WatchStoreRequest{Partition: w.partition, StoreId: w.storeID, ChangesAfter: w.ChangesAfter, OriginMoveId: w.OriginMoveID}
 	if replica.IsLive {
 		request.AfterIndex, request.WaitMs = replica.Report.GetState().GetAppliedIndex(), uint64(watchWait.Milliseconds())
 	}

@@ -129,6 +129,8 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 	case *clusterpb.Command_CreatePartition:
 		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
 		kind.CreatePartition.WritePosition = storemachine.NewWritePosition(kind.CreatePartition.Id)
+	case *clusterpb.Command_SplitPartition:
+		r.completeSplit(kind.SplitPartition)
 	case *clusterpb.Command_BeginIncoming:
 		if err := r.checkMoveSource(ctx, kind.BeginIncoming); err != nil {
 			return move.Result{}, err

@@ -100,14 +100,17 @@ func (s *Scrubber) listCopies() (copies []storeCopy) {
 }
 
 // findPartition returns the catalog's record of the partition that store id holds or receives. It returns nil for
-// the store that a source has kept after a move.
+// the store that a source has kept after a move. For a store that was split off, Incoming is the move that brought its records.
 func (s *Scrubber) findPartition(id uint64) (record *clusterpb.PartitionRecord) {
+	var store *clusterpb.StoreRecord
 	s.config.Copies.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		record = current.GetPartition(current.GetStore(id).GetPartition())
+		store = current.GetStore(id)
+		record = current.GetPartition(store.GetPartition())
 	})
 	if record.GetStoreId() != id {
 		return nil
 	}
+	record.Incoming = cmp.Or(record.Incoming, store.OriginMove)
 	return record
 }
 
@@ -182,7 +185,7 @@ func (s *Scrubber) selectJob() (selected *scrubJob) {
 		isDue := job.isReadBack || progress.Running.StartIndex != 0 || time.Since(job.checkedAt) >= interval
 		// A pass continues past a damaged table only once that is replaced.
 		canRun := local.HasApplied(job.minIndex) && store.GetDamagedTableCount() == 0 &&
-			s.retryTimes[local.GetID()].IsZero()
+			s.retryTimes[local.GetID()].IsZero() && !store.GetState().Summary.IsProvisional()
 		if isDue && canRun && (selected == nil || job.isMoreUrgent(selected)) {
 			selected = job
 		}
@@ -204,7 +207,7 @@ func getUnreadBytes(store *partition.Store, minIndex uint64) uint64 {
 	if progress := store.GetScrubProgress(); progress.Running.StartIndex >= minIndex {
 		return progress.RemainingBytes + store.GetUncheckedRecordBytes()
 	}
-	return store.GetStoredBytes() + store.GetState().Summary.LogicalBytes
+	return store.GetStoredBytes() + store.GetState().Summary.EstimateLogicalBytes()
 }
 
 // advanceJob reads the job's store for about scrubPollInterval, or until its pass is complete.
@@ -220,7 +223,7 @@ func (s *Scrubber) advanceJob(ctx context.Context, job *scrubJob) error {
 			return job.local.RunTask(taskContext, job.store, func(func()) error { return mutate() })
 		},
 	}
-	for startedAt := time.Now(); time.Since(startedAt) < scrubPollInterval; {
+	for startedAt := time.Now(); time.Since(startedAt) < scrubPollInterval && !job.store.GetState().Summary.IsProvisional(); {
 		if err := job.store.AdvanceScrub(ctx, job.minIndex, options, pacer); err != nil {
 			return err
 		}

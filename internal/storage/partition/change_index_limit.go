@@ -44,7 +44,7 @@ func (s *Store) GetChangeIndexLimit() uint64 {
 
 // getRepairChangeIndexBytes returns what a store keeps for the repairs of its peers.
 func getRepairChangeIndexBytes(state *clusterpb.StoreState) uint64 {
-	return min(max(state.Summary.LogicalBytes/8, minChangeIndexBytes), maxChangeIndexBytes)
+	return min(max(state.Summary.EstimateLogicalBytes()/8, minChangeIndexBytes), maxChangeIndexBytes)
 }
 
 // getRetainedChangeIndexLimit gives a move half of the space that the index could take, so that it never stops the
@@ -53,7 +53,7 @@ func (s *Store) getRetainedChangeIndexLimit() uint64 {
 	state := s.GetState()
 	diskLimitBytes := getChangeIndexBytes(state)/2 + s.engine.spareDiskBytes.Load()/2
 	return min(max(diskLimitBytes, minRetainedChangeIndexBytes, getRepairChangeIndexBytes(state)),
-		s.engine.getMaxChangeIndexBytes(state.Summary.LogicalBytes))
+		s.engine.getMaxChangeIndexBytes(state.Summary.EstimateLogicalBytes()))
 }
 
 func (e *Engine) getMaxChangeIndexBytes(logicalBytes uint64) uint64 {

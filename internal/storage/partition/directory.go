@@ -20,8 +20,8 @@ const (
 	SupersededSuffix = ".superseded"
 )
 
-// Directory has one subdirectory for each store, named after its ID. Its methods are those of move.Storage and
-// move.SupersedingStorage.
+// Directory has one subdirectory for each store, named after its ID. Its methods are those of move.Storage,
+// move.SupersedingStorage and move.SplittingStorage.
 type Directory struct {
 	Engine *Engine
 	Path   string
@@ -89,7 +89,7 @@ func (d Directory) ListStores() (ids []uint64, _ error) {
 	names, err := d.Engine.fs.List(d.Path)
 	for _, name := range names {
 		name = strings.TrimSuffix(strings.TrimSuffix(name, RemovedSuffix), SupersededSuffix)
-		if id, err := strconv.ParseUint(name, 10, 64); err == nil {
+		if id, err := strconv.ParseUint(strings.TrimSuffix(name, CloneSuffix), 10, 64); err == nil {
 			ids = append(ids, id)
 		}
 	}

@@ -128,8 +128,8 @@ func (s *Store) advanceLoadFilter(keyCount int, wastedBytes uint64) {
 	l.idleTimer.Reset(loadIdleTimeout)
 	l.wastedBytes += wastedBytes
 	summary := s.GetState().Summary
-	if l.next == nil && l.wastedBytes > summary.LogicalBytes+summary.KeyCount*skippedRecordOverheadBytes {
-		l.beginBuildLocked(s.engine, int64(summary.KeyCount)*filterBytesPerKey)
+	if l.next == nil && l.wastedBytes > summary.EstimateLogicalBytes()+summary.EstimateKeyCount()*skippedRecordOverheadBytes {
+		l.beginBuildLocked(s.engine, int64(summary.EstimateKeyCount())*filterBytesPerKey)
 	}
 	if l.next == nil || !s.engine.writeIterators.TryAcquire(1) {
 		l.mutex.Unlock()

@@ -190,6 +190,11 @@ func (r *RangeRepair) Apply() error {
 		if missing := r.ListMissingRanges(); len(missing) > 0 {
 			return fmt.Errorf("the restore lacks the records from key %q on", missing[0].Start)
 		}
+		for _, part := range r.parts {
+			if !storemachine.HaveSameKeys(state, part.state, part.keyRange) {
+				return fmt.Errorf("the store and the chunk from key %q are on different sides of a split", part.keyRange.Start)
+			}
+		}
 		if err := r.collectChangedKeys(); err != nil {
 			return err
 		}

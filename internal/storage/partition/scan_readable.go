@@ -15,7 +15,7 @@ import (
 const readableChunkBytes = 4 << 20
 
 // ScanReadable visits every record that damage leaves readable, in key order, until ctx ends. It returns nil only if
-// they match the view's digest. Otherwise the error names each key range that may lack records.
+// they match the view's digest, or no key range is damaged while that is provisional. Otherwise the error names each key range that may lack records.
 func (v *View) ScanReadable(ctx context.Context, visit func(key, value []byte)) error {
 	scan := &readableScan{ctx: ctx, view: v, pacer: pacing.Unlimited{}, visit: visit}
 	for start, hasMore := []byte(nil), true; hasMore; hasMore = len(start) > 0 {
@@ -25,7 +25,7 @@ func (v *View) ScanReadable(ctx context.Context, visit func(key, value []byte)) 
 		}
 	}
 	visited, expected := &scan.visited, v.state.Summary
-	if visited.HasSameRecords(expected) {
+	if visited.HasSameRecords(expected) || expected.IsProvisional() && len(scan.gaps) == 0 {
 		return nil
 	}
 	errs := []error{fmt.Errorf("the %d readable records have digest %s, expected %d with digest %s",

@@ -57,10 +57,7 @@ type scrubState struct {
 	tables  []pebble.SSTableInfo
 	window  []byte
 	savedAt time.Time
-	// plannedSteps holds the steps of the running record check, in key order. The last has no end.
-	plannedSteps []plannedStep
-	// flushedAt is when the record check last made its progress durable.
-	flushedAt time.Time
+	recordScan
 	// relistedCursor is the cursor at which a compaction last made the pass list its tables again.
 	relistedCursor []byte
 }

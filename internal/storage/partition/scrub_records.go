@@ -33,7 +33,16 @@ type RecordCheckOptions struct {
 // GetUncheckedRecordBytes returns the logical size of the records that the next record check has yet to scan.
 func (s *Store) GetUncheckedRecordBytes() uint64 {
 	state := s.GetState()
-	return state.Summary.LogicalBytes - min(state.RecordCheck.GetChecked().GetLogicalBytes(), state.Summary.LogicalBytes)
+	totalBytes := state.Summary.EstimateLogicalBytes()
+	return totalBytes - min(state.RecordCheck.GetChecked().GetLogicalBytes(), totalBytes)
+}
+
+// recordScan is the volatile state of one record check.
+type recordScan struct {
+	// plannedSteps holds its steps, in key order. The last has no end.
+	plannedSteps []plannedStep
+	// flushedAt is when it last made its progress durable.
+	flushedAt time.Time
 }
 
 // checkNextRecords performs one step of the record check of pass. If the last step finds another digest, the store
@@ -41,45 +50,60 @@ func (s *Store) GetUncheckedRecordBytes() uint64 {
 func (s *Store) checkNextRecords(
 	ctx context.Context, pass ScrubPass, options *RecordCheckOptions, pacer pacing.Pacer,
 ) (isComplete bool, _ error) {
-	state := s.GetState()
-	if state.PendingRescanCount > 0 {
+	if s.GetState().PendingRescanCount > 0 {
 		// The rescan does the same, and the store reports no read-back until it has ended.
 		return true, s.endRecordCheck(false, options)
 	}
-	check := state.RecordCheck
-	if check.GetPassStartIndex() != pass.StartIndex {
-		check = nil
-	}
-	step, err := s.selectRecordCheckStep(check.GetCheckedEnd(), options.StepBytes)
-	if err != nil {
+	scanned, state, err := s.scanNextRecords(ctx, &s.scrub.recordScan, pass.StartIndex, options, pacer)
+	if err != nil || scanned == nil || state.Summary.IsProvisional() {
 		return false, err
+	}
+	isMatch := scanned.HasSameRecords(state.Summary)
+	if !isMatch {
+		s.logger.Error("the scrub found records that differ from the store's digest; the copy serves nothing until a rescan",
+			"digest", scanned.FormatDigest(), "expected_digest", state.Summary.FormatDigest())
+	}
+	return true, s.endRecordCheck(!isMatch, options)
+}
+
+// scanNextRecords performs one step of the record check with passIndex. After the last, it returns the summary of all
+// records and the state at which the store had them. Otherwise scanned is nil.
+func (s *Store) scanNextRecords(
+	ctx context.Context, scan *recordScan, passIndex uint64, options *RecordCheckOptions, pacer pacing.Pacer,
+) (scanned *clusterpb.Summary, _ *clusterpb.StoreState, _ error) {
+	step, err := s.selectRecordCheckStep(scan, getRecordCheck(s.GetState(), passIndex).GetCheckedEnd(), options.StepBytes)
+	if err != nil {
+		return nil, nil, err
 	}
 	var view *View
 	if err := options.RunMutation(func() (err error) {
-		view, err = s.beginRecordCheckStep(pass, step, options.IsVolatile)
+		view, err = s.beginRecordCheckStep(passIndex, step, options.IsVolatile)
 		return err
 	}); err != nil || view == nil {
-		return false, err
+		return nil, nil, err
 	}
-	scanned := &clusterpb.Summary{}
+	scanned = &clusterpb.Summary{}
 	err = view.addRecordsToSummary(scanned, step, &pacingMeter{ctx: ctx, pacer: unchangedViewPacer{pacer, view}})
 	if view.Close(); IsEndedByRangeRepair(err) {
-		return false, nil
+		return nil, nil, nil
 	} else if err != nil {
-		return false, err
+		return nil, nil, err
 	}
 	if len(step.End) > 0 {
-		return false, s.completeRecordCheckStep(scanned, options)
+		return nil, nil, s.completeRecordCheckStep(scan, passIndex, scanned, options)
 	}
 	if len(step.Start) > 0 {
 		scanned.Add(view.state.RecordCheck.Checked)
 	}
-	isMatch := scanned.HasSameRecords(view.state.Summary)
-	if !isMatch {
-		s.logger.Error("the scrub found records that differ from the store's digest; the copy serves nothing until a rescan",
-			"digest", scanned.FormatDigest(), "expected_digest", view.state.Summary.FormatDigest())
+	return scanned, view.state, nil
+}
+
+// getRecordCheck returns the record check of state if it has passIndex, and otherwise nil.
+func getRecordCheck(state *clusterpb.StoreState, passIndex uint64) *clusterpb.RecordCheck {
+	if state.RecordCheck.GetPassStartIndex() != passIndex {
+		return nil
 	}
-	return true, s.endRecordCheck(!isMatch, options)
+	return state.RecordCheck
 }
 
 // plannedStep is a key range that the record check has yet to scan. It begins where the previous one ends.
@@ -91,8 +115,8 @@ type plannedStep struct {
 
 // selectRecordCheckStep returns the step that begins at start. A range is split again only into half as many parts as
 // the split that produced it. The check therefore ends even if keys are appended faster than it scans them.
-func (s *Store) selectRecordCheckStep(start []byte, stepBytes uint64) (*clusterpb.KeyRange, error) {
-	steps := s.scrub.plannedSteps
+func (s *Store) selectRecordCheckStep(scan *recordScan, start []byte, stepBytes uint64) (*clusterpb.KeyRange, error) {
+	steps := scan.plannedSteps
 	if len(start) == 0 || len(steps) == 0 {
 		steps = []plannedStep{{maxPartCount: math.MaxInt - 1}}
 	}
@@ -110,16 +134,16 @@ func (s *Store) selectRecordCheckStep(start []byte, stepBytes uint64) (*clusterp
 		}
 		steps = append(replacements, steps[1:]...)
 	}
-	s.scrub.plannedSteps = steps
+	scan.plannedSteps = steps
 	return &clusterpb.KeyRange{Start: start, End: steps[0].end}, nil
 }
 
 // beginRecordCheckStep returns the view in which to scan step, and makes later writes to step count. The view is nil if
 // the sum of the records before step has been discarded. Only the mutator may call it.
-func (s *Store) beginRecordCheckStep(pass ScrubPass, step *clusterpb.KeyRange, isVolatile bool) (*View, error) {
+func (s *Store) beginRecordCheckStep(passIndex uint64, step *clusterpb.KeyRange, isVolatile bool) (*View, error) {
 	checked := &clusterpb.Summary{}
 	if len(step.Start) > 0 {
-		current := s.GetState().RecordCheck
+		current := getRecordCheck(s.GetState(), passIndex)
 		if current == nil {
 			return nil, nil //nolint:nilnil // The caller starts the check again.
 		}
@@ -129,7 +153,7 @@ func (s *Store) beginRecordCheckStep(pass ScrubPass, step *clusterpb.KeyRange, i
 	if len(step.End) > 0 {
 		if err := s.UpdateState(func(state *clusterpb.StoreState) error {
 			state.RecordCheck = &clusterpb.RecordCheck{
-				PassStartIndex: pass.StartIndex, CheckedEnd: step.Start, Checked: checked,
+				PassStartIndex: passIndex, CheckedEnd: step.Start, Checked: checked,
 				StepEnd: step.End, StepChange: &clusterpb.Summary{}, IsVolatile: isVolatile,
 			}
 			return nil
@@ -141,10 +165,10 @@ func (s *Store) beginRecordCheckStep(pass ScrubPass, step *clusterpb.KeyRange, i
 }
 
 // completeRecordCheckStep moves the current step's key range, which had the records scanned, to the checked ones.
-func (s *Store) completeRecordCheckStep(scanned *clusterpb.Summary, options *RecordCheckOptions) error {
+func (s *Store) completeRecordCheckStep(scan *recordScan, passIndex uint64, scanned *clusterpb.Summary, options *RecordCheckOptions) error {
 	err := options.RunMutation(func() error {
 		return s.UpdateState(func(state *clusterpb.StoreState) error {
-			if check := state.RecordCheck; check != nil {
+			if check := getRecordCheck(state, passIndex); check != nil {
 				check.Checked.Add(scanned)
 				check.Checked.Add(check.StepChange)
 				check.CheckedEnd, check.StepEnd, check.StepChange = check.StepEnd, nil, &clusterpb.Summary{}
@@ -152,10 +176,10 @@ func (s *Store) completeRecordCheckStep(scanned *clusterpb.Summary, options *Rec
 			return nil
 		})
 	})
-	if err != nil || time.Since(s.scrub.flushedAt) < recordCheckFlushInterval {
+	if err != nil || time.Since(scan.flushedAt) < recordCheckFlushInterval {
 		return err
 	}
-	s.scrub.flushedAt = time.Now()
+	scan.flushedAt = time.Now()
 	return s.Flush()
 }
 

@@ -87,7 +87,7 @@ func (u spaceUsage) getObsoleteShare() float64 { return u.obsoleteBytes / max(u.
 
 func (s *Store) measureSpace() spaceUsage {
 	metrics, state := s.database.Metrics(), s.GetState()
-	recordBytes := state.Summary.LogicalBytes + state.Summary.KeyCount*storemachine.RecordOverheadBytes
+	recordBytes := state.Summary.EstimateLogicalBytes() + state.Summary.EstimateKeyCount()*storemachine.RecordOverheadBytes
 	usage := spaceUsage{
 		tableBytes: float64(metrics.Table.Local.LiveSize),
 		liveBytes:  float64(recordBytes + state.ChangeIndexAddedBytes - state.ChangeIndexTrimmedBytes),
