@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
 var processStartedAt = time.Now()
@@ -18,6 +19,8 @@ type writePosition struct {
 	value atomic.Uint64
 	// expiresAfter is a time since processStartedAt.
 	expiresAfter atomic.Int64
+	// refreshed is set while a call reads the position for the writes that follow it, and is closed afterwards.
+	refreshed atomic.Pointer[chan struct{}]
 }
 
 // update records the answer to a request from requestedAt, unless a later request has been answered. The value expires
@@ -109,8 +112,21 @@ func copyWithWriteID(request any, id *bulkmoverpb.WriteID) any {
 
 // refreshWritePosition reads the partition's write position unless it is recent, within the limits of the call.
 func (c *call) refreshWritePosition(ctx context.Context) error {
-	if c.client.getPartitionEntry(c.partition).writePosition.isRecent() {
+	position := &c.client.getPartitionEntry(c.partition).writePosition
+	if position.isRecent() {
 		return nil
+	}
+	// A burst of writes shares one read. If that fails or is slow, each of them gets its own result.
+	if own := make(chan struct{}); position.refreshed.CompareAndSwap(nil, &own) {
+		defer close(own)
+		defer position.refreshed.Store(nil)
+	} else {
+		if refreshed := position.refreshed.Load(); refreshed != nil {
+			_ = notify.WaitForWakeup(ctx, *refreshed, bulkmoverpb.MaxWritePositionAge)
+		}
+		if position.isRecent() {
+			return nil
+		}
 	}
 	read := c.client.newCall(bulkmoverpb.KV_GetWritePosition_FullMethodName, kindRead, c.partition,
 		&bulkmoverpb.GetWritePositionRequest{Partition: c.partition}, &bulkmoverpb.GetWritePositionResponse{})

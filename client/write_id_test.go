@@ -177,3 +177,17 @@ func TestCopyOfAWriteHasEveryField(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstOfWritesReadsThePositionOnce(t *testing.T) {
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		cluster.source.setLeader(0, respondWith(nil))
+		client := newTestClient(t, cluster.control.getAddresses())
+		var writers sync.WaitGroup
+		for range 200 {
+			writers.Go(func() { requireSuccess(t, putTestKey(t, client)) })
+		}
+		writers.Wait()
+		requireCallCount(t, cluster.source, "GetWritePosition", 1)
+	})
+}

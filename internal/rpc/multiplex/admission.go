@@ -18,33 +18,62 @@ type admittedCall struct {
 	ticket  fairshare.Ticket
 }
 
+// computeCallBytes is for a started call. One that waits has itemOverheadBytes in place of workerBytes.
 func computeCallBytes(call *bulkmoverpb.CallBatch_Call) int64 {
 	return int64(len(call.Request)+len(call.ProtoReflect().GetUnknown())) + workerBytes
 }
 
-// admitCall returns a result if call must not run.
-func (s *Server) admitCall(
-	stream *serverStream, call *bulkmoverpb.CallBatch_Call, now time.Time,
-) (admitted admittedCall, refusal *bulkmoverpb.ResultBatch_Result) {
+// admitCall reports whether the caller must start call. Otherwise it is refused, or StartCalls starts it later.
+func (g *callGroup) admitCall(call *bulkmoverpb.CallBatch_Call, now time.Time) (_ admittedCall, isStarted bool) {
+	s, stream, admitted := g.stream.server, g.stream, admittedCall{message: call}
 	if len(call.Request) > MaxPayloadBytes {
-		return admitted, &bulkmoverpb.ResultBatch_Result{RequiresUnary: true}
+		g.finishCall(call, &bulkmoverpb.ResultBatch_Result{RequiresUnary: true})
+		return admitted, false
 	}
-	if kind, usesShare := classifyMethod(call.Method); usesShare && s.handler.Shares != nil {
-		if name := findPartition(call.Request); string(name) != stream.lastPartition {
-			stream.lastPartition = string(name)
-		}
-		var isAdmitted bool
-		if admitted.ticket, isAdmitted = s.handler.Shares.Admit(now, stream.lastPartition, kind, len(call.Request)); !isAdmitted {
-			return admitted, &bulkmoverpb.ResultBatch_Result{Status: s.overShareStatus}
-		}
-	}
-	if byteCount := computeCallBytes(call); s.runningBytes.Add(byteCount) > s.maxRunningBytes {
+	byteCount := computeCallBytes(call)
+	if s.runningBytes.Add(byteCount) > s.maxRunningBytes {
 		s.runningBytes.Add(-byteCount)
-		admitted.ticket.Finish()
-		return admitted, &bulkmoverpb.ResultBatch_Result{Status: s.tooManyCallsStatus}
+		g.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: s.tooManyCallsStatus})
+		return admitted, false
 	}
-	admitted.message = call
-	return admitted, nil
+	kind, usesShare := classifyMethod(call.Method)
+	if !usesShare || s.handler.Shares == nil {
+		return admitted, true
+	}
+	if name := findPartition(call.Request); string(name) != stream.lastPartition {
+		stream.lastPartition = string(name)
+	}
+	var admission fairshare.Admission
+	admitted.ticket, admission = s.handler.Shares.Admit(now, fairshare.Call{
+		RangeName: stream.lastPartition, Kind: kind, RequestBytes: len(call.Request), Starter: g, Payload: call,
+	})
+	switch admission {
+	case fairshare.Queued:
+		s.runningBytes.Add(itemOverheadBytes - workerBytes)
+	case fairshare.Refused:
+		s.runningBytes.Add(-byteCount)
+		g.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: s.overShareStatus})
+	}
+	return admitted, admission == fairshare.Started
+}
+
+// StartCalls implements fairshare.Starter.
+func (g *callGroup) StartCalls(started []fairshare.StartedCall) {
+	s := g.stream.server
+	calls := make([]admittedCall, len(started))
+	for index, call := range started {
+		calls[index] = admittedCall{message: call.Payload.(*bulkmoverpb.CallBatch_Call), ticket: call.Ticket}
+		s.runningBytes.Add(workerBytes - itemOverheadBytes)
+	}
+	if g.ctx.Err() == nil {
+		g.startWorkers(calls)
+		return
+	}
+	go func() {
+		for _, call := range calls {
+			s.finishAdmittedCall(g, call, &bulkmoverpb.ResultBatch_Result{Status: s.overShareStatus})
+		}
+	}()
 }
 
 func (s *Server) finishAdmittedCall(group *callGroup, call admittedCall, result *bulkmoverpb.ResultBatch_Result) {
@@ -55,7 +84,7 @@ func (s *Server) finishAdmittedCall(group *callGroup, call admittedCall, result 
 
 func classifyMethod(method Method) (_ fairshare.Kind, usesShare bool) {
 	switch method {
-	case bulkmoverpb.CallBatch_Call_METHOD_GET:
+	case bulkmoverpb.CallBatch_Call_METHOD_GET, bulkmoverpb.CallBatch_Call_METHOD_GET_WRITE_POSITION:
 		return fairshare.KindGet, true
 	case bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET, bulkmoverpb.CallBatch_Call_METHOD_SCAN:
 		return fairshare.KindScan, true

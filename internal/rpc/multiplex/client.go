@@ -24,8 +24,8 @@ const (
 	// reopenInterval spaces the attempts to open a stream at a node that rejects it.
 	reopenInterval = time.Second
 	// While a stream opens, maxEarlyUnaryCalls are made as unary calls, which cost the node many times as much.
-	// Further calls first wait for the stream, for at most openTimeout.
-	maxEarlyUnaryCalls, openTimeout = 8, 100 * time.Millisecond
+	// Further calls first wait for the stream, for openTimeout and lateUnaryInterval for each earlier call.
+	maxEarlyUnaryCalls, openTimeout, lateUnaryInterval = 8, 100 * time.Millisecond, 250 * time.Microsecond
 	// MaxSentCalls unanswered calls stop further messages. It is below the limit of the smallest node, so that
 	// a burst waits in the client, where it costs nothing, instead of being refused and repeated.
 	MaxSentCalls = 4096
@@ -112,10 +112,11 @@ func (c *Client) openStream(ctx context.Context) *clientStream {
 		}
 		return nil
 	}
-	if attempt.callCount.Add(1) < maxEarlyUnaryCalls {
+	callCount := attempt.callCount.Add(1)
+	if callCount < maxEarlyUnaryCalls {
 		return nil
 	}
-	_ = notify.WaitForWakeup(ctx, attempt.done, openTimeout)
+	_ = notify.WaitForWakeup(ctx, attempt.done, openTimeout+time.Duration(min(callCount, MaxSentCalls))*lateUnaryInterval)
 	return c.stream.Load()
 }
 

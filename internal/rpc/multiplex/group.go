@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 )
 
 const (
@@ -19,13 +18,12 @@ const (
 	// timeout outlasts the usual wait for a store to apply a write, which more workers would only contend for.
 	minSharedReads      = 4
 	sharedWorkerTimeout = 3 * time.Millisecond
-	// Delayed reads share a worker if their delays are within maxDelayDifference.
-	maxDelayDifference = time.Millisecond
 )
 
 // callGroup is consecutive calls of one message.
 type callGroup struct {
 	stream       *serverStream
+	ctx          context.Context
 	cancel       context.CancelFunc
 	runningCount atomic.Int64
 }
@@ -35,8 +33,6 @@ type task struct {
 	ctx   context.Context
 	group *callGroup
 	calls []admittedCall
-	// ticket has the delay that is left before the calls start.
-	ticket fairshare.Ticket
 }
 
 func isRead(call *bulkmoverpb.CallBatch_Call) bool {
@@ -50,55 +46,46 @@ func isRead(call *bulkmoverpb.CallBatch_Call) bool {
 
 // startGroup starts or refuses each of calls. A timeout of 0 is no limit.
 func (s *Server) startGroup(stream *serverStream, calls []*bulkmoverpb.CallBatch_Call, timeout time.Duration) {
-	group, ctx := &callGroup{stream: stream}, stream.ctx
+	group := &callGroup{stream: stream}
 	if timeout > 0 {
-		ctx, group.cancel = context.WithTimeout(ctx, timeout)
+		group.ctx, group.cancel = context.WithTimeout(stream.ctx, timeout)
 	} else {
-		ctx, group.cancel = context.WithCancel(ctx)
+		group.ctx, group.cancel = context.WithCancel(stream.ctx)
 	}
 	group.runningCount.Store(int64(len(calls)))
 	stream.groups.Add(1)
 	// Tasks do not point into calls, which would keep the whole message in memory.
-	var reads, delayedReads []admittedCall
+	var started []admittedCall
 	now := time.Now()
 	for _, call := range calls {
-		admitted, refusal := s.admitCall(stream, call, now)
-		switch {
-		case refusal != nil:
-			group.finishCall(call, refusal)
-		case !isRead(call):
-			s.workers.Start(task{ctx: ctx, group: group, calls: []admittedCall{admitted}, ticket: admitted.ticket})
-		case admitted.ticket.Delay == 0:
-			reads = append(slices.Grow(reads, len(calls)-len(reads)), admitted)
-		default:
-			if len(delayedReads) > 0 && (admitted.ticket.Delay-delayedReads[0].ticket.Delay).Abs() > maxDelayDifference {
-				s.startReads(ctx, group, delayedReads)
-				delayedReads = nil
-			}
-			delayedReads = append(delayedReads, admitted)
+		if admitted, isStarted := group.admitCall(call, now); isStarted {
+			started = append(slices.Grow(started, len(calls)-len(started)), admitted)
 		}
 	}
-	s.startReads(ctx, group, reads)
-	s.startReads(ctx, group, delayedReads)
+	group.startWorkers(started)
 }
 
-func (s *Server) startReads(ctx context.Context, group *callGroup, reads []admittedCall) {
+// startWorkers takes ownership of calls.
+func (g *callGroup) startWorkers(calls []admittedCall) {
+	workers, reads := g.stream.server.workers, calls[:0]
+	for _, call := range calls {
+		if isRead(call.message) {
+			reads = append(reads, call)
+		} else {
+			workers.Start(task{ctx: g.ctx, group: g, calls: []admittedCall{call}})
+		}
+	}
+	clear(calls[len(reads):])
 	if len(reads) >= minSharedReads {
-		s.workers.Start(task{ctx: ctx, group: group, calls: reads, ticket: reads[0].ticket})
+		workers.Start(task{ctx: g.ctx, group: g, calls: reads})
 		return
 	}
 	for index := range reads {
-		s.workers.Start(task{ctx: ctx, group: group, calls: reads[index : index+1], ticket: reads[index].ticket})
+		workers.Start(task{ctx: g.ctx, group: g, calls: reads[index : index+1]})
 	}
 }
 
 func (s *Server) runTask(next task) {
-	if err := next.ticket.Wait(next.ctx); err != nil {
-		for _, call := range next.calls {
-			s.finishAdmittedCall(next.group, call, encodeResult(nil, err))
-		}
-		return
-	}
 	if len(next.calls) > 1 {
 		s.runReads(next)
 		return

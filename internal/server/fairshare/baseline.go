@@ -47,26 +47,29 @@ func (b *baseline) recordLatency(latency time.Duration) (isSlow bool) {
 
 // updateBaselines adds elapsed to the current period, and ends that after periodDuration. Latencies count only while no
 // overload distorts them. A partition without a baseline also accepts those beside a limited one.
-func (s *share) updateBaselines(now time.Time, elapsed time.Duration, load nodeLoad) {
-	isOverloaded := s.limit > 0 && now.Sub(s.delayedAt) <= usageTimeConstant || s.backlog >= severeBacklog
+func (s *share) updateBaselines(elapsed time.Duration, load nodeLoad) {
 	for kind := range s.kinds {
-		if b := &s.kinds[kind].baseline; isOverloaded || load == loadSaturated || load == loadLimited && b.p99s.count > 0 {
+		if b := &s.kinds[kind].baseline; s.isHeavy || load == loadSaturated || load == loadLimited && b.p99s.count > 0 {
 			clear(b.latencies.Counts)
 		}
 	}
-	if s.periodElapsed += elapsed; isOverloaded {
-		s.periodOverload += elapsed
+	if s.periodElapsed += elapsed; s.isHeavy {
+		s.periodHeavy += elapsed
 	}
 	if s.periodElapsed < periodDuration {
 		return
 	}
 	// A period is long if the whole node was idle.
 	repeatCount := min(int(s.periodElapsed/periodDuration), periodCount)
-	if s.periodOverload >= s.periodElapsed/2 {
+	hasNeighbor := s.scheduler.hasLightNeighbor(s)
+	if hasNeighbor && s.periodHeavy >= s.periodElapsed/2 {
 		repeatCount = 0
 	}
 	for kind := range s.kinds {
 		b := &s.kinds[kind].baseline
+		if !hasNeighbor {
+			b.periodUnits = 0 // Normal usage is what the neighbors' baselines include.
+		}
 		for range repeatCount {
 			b.unitRates.addValue(b.periodUnits / s.periodElapsed.Seconds())
 		}
@@ -76,5 +79,5 @@ func (s *share) updateBaselines(now time.Time, elapsed time.Duration, load nodeL
 			b.latencies = histogram.Histogram{}
 		}
 	}
-	s.periodElapsed, s.periodOverload = 0, 0
+	s.periodElapsed, s.periodHeavy = 0, 0
 }

@@ -6,89 +6,85 @@ import (
 )
 
 const (
-	// A backlog is the cost of a partition's calls in progress, in seconds of work. One over minBacklog for
-	// minBacklogDuration can be an overload, and one over severeBacklog is.
-	minBacklog, severeBacklog = 0.003, 0.020
-	minBacklogDuration        = 3 * updateInterval
-	// A partition may always use normalHeadroom times its normal usage, and minLimitPerCore of each core.
-	normalHeadroom  = 1.25
-	minLimitPerCore = 1.0 / 32
-	// Beside an interactive neighbor, a backlog over maxBurstBacklog is paced at once, because harm shows only after a
-	// delay. The rate is burstLimitPerCore of each core, or burstHeadroom times the partition's usage, so it doubles in 70 ms.
-	maxBurstBacklog, burstLimitPerCore, burstHeadroom = 0.010, 1.0 / 8, 2
-	// A limit begins once triggerSlowFraction of the neighbors' calls are slow. It then keeps that at targetSlowFraction.
-	triggerSlowFraction, targetSlowFraction = 0.03, 0.008
-	// priorSampleCount is added to the number of calls, and one slow call is ignored for the trigger.
-	priorSampleCount, minTriggerSlowSamples = 4, 1.5
-	// In a second, the logarithm of a limit rises by at most increaseRate, and falls by at most decreaseRate.
+	// The ordinary window is the work that the cores do in windowFraction of the neighbors' baseline latency, which
+	// is then about the longest that a neighbor waits behind it. Over maxWindowCores, a node's serial parts set that wait.
+	windowFraction, maxWindowCores = 0.6, 8
+	// These are baseline latencies, in seconds: the one that is assumed until a neighbor has one, and the lowest.
+	priorBaselineSeconds, minBaselineSeconds = 0.004, 0.001
+	// The heavy partitions share the ordinary window times a scale, which follows the neighbors' latency.
+	minScale, maxScale = 0.5, 64
+	// The scale keeps targetSlowFraction of the neighbors' calls slow. priorSampleCount is added to the number of calls.
+	targetSlowFraction, priorSampleCount = 0.006, 4
+	// In a second, the logarithm of the scale rises by at most increaseRate, and falls by at most decreaseRate.
 	increaseRate, decreaseRate = 0.15, 5.0
 	maxHoldSeconds             = 6
-	// A limit starts at initialLimitFraction of what the partition used in its overload, or initialLimitPerCore of each core.
-	initialLimitFraction, initialLimitPerCore = 0.4, 1.0 / 16
-	// releaseTimeout ends a limit that has delayed no call.
-	releaseTimeout = 5 * time.Second
+	// The scale returns to 1 after scaleTimeout without a limited partition.
+	scaleTimeout = time.Second
+	// A partition with over drainingFactor times its window in progress has calls from before it had a neighbor.
+	// The neighbors' calls that have waited behind those end within drainTimeout.
+	drainingFactor, drainTimeout = 3, 3 * updateInterval
+	// A limited partition's window has a weight, up to maxWeight or its inverse, with which their usages converge.
+	maxWeight = 2
+	// A heavy partition counts as light below lightUsageFraction of the highest usage.
+	lightUsageFraction = 0.5
 )
 
 // observation describes one partition at the end of an interval.
 type observation struct {
-	isActive, hasBaseline     bool
-	limit, usage, normalUsage float64
-	// sinceDelay is the time since the limit began, or last delayed or refused a call.
-	sinceDelay      time.Duration
-	backlog         float64
-	backlogDuration time.Duration
-	// isDraining is true from the start of a limit until the calls from before it have ended.
-	isDraining bool
+	isInteractive, isHeavy, isLimited, isDraining bool
+	usage                                         float64
+	// baselineSeconds is the lowest baseline of its kinds of calls, or 0 if it has none.
+	baselineSeconds float64
 	// samples and slowSamples are decaying counts of its successful calls. newSlowSamples counts only this interval.
 	samples, slowSamples, newSlowSamples [kindCount]float64
 }
 
-func (o *observation) isLimitInUse() bool { return o.limit > 0 && o.sinceDelay <= usageTimeConstant }
+// isLight compares usages too, because an overload that is not limited fills the windows of its neighbors as well.
+func (o *observation) isLight(maxUsage float64) bool {
+	return o.isInteractive && (!o.isHeavy || o.usage < lightUsageFraction*maxUsage)
+}
 
 // nodeLoad tells whether the latencies of an interval can count as normal.
 type nodeLoad int
 
 const (
-	// loadNormal includes neighbors that are slow although every limit is at its lowest: that has another cause.
+	// loadNormal includes neighbors that are slow although the scale is at its lowest: that has another cause.
 	loadNormal nodeLoad = iota
 	loadLimited
-	// loadSaturated is a severe backlog that no limit has ended yet.
+	// loadSaturated is a backlog that no window has bounded.
 	loadSaturated
 )
 
+// windows bounds the cost of the started calls of each heavy partition, and of each other one.
+type windows struct{ heavy, ordinary time.Duration }
+
 type decision struct {
-	// limits has one element for each observation, which is 0 for no limit.
-	limits []float64
-	load   nodeLoad
+	windows windows
+	load    nodeLoad
+	// meanUsage is that of the limited partitions.
+	meanUsage float64
 }
 
-// neighborSummary describes the active partitions that are not heavy.
+// neighborSummary describes the interactive partitions that are not heavy.
 type neighborSummary struct {
-	count       int
-	maxUsage    float64
-	hasBaseline bool
-	// slowFraction is that of the worst kind of call, and slowSamples the sum of all.
-	slowFraction, slowSamples float64
+	// baselineSeconds is the lowest of them, or 0 if none has one.
+	baselineSeconds float64
+	// slowFraction is that of the worst kind of call.
+	slowFraction float64
 	// newSlowSeconds is the time in which the neighbors make as many calls as were slow in this interval.
 	newSlowSeconds float64
 }
 
-// isHeavy reports whether the partition has a limit or could get one. maxUsage is the highest of all partitions.
-// A backlog alone does not tell, because an overload gives its neighbors one too.
-func (o *observation) isHeavy(maxUsage float64) bool {
-	return o.limit > 0 ||
-		o.backlogDuration >= minBacklogDuration && o.usage > normalHeadroom*o.normalUsage && o.usage >= maxUsage/2
-}
-
-func summarizeNeighbors(observations []observation, maxUsage float64) (summary neighborSummary) {
+func summarizeNeighbors(observations []observation) (summary neighborSummary) {
 	var samples, slowSamples, newSlowSamples [kindCount]float64
 	for index := range observations {
 		o := &observations[index]
-		if !o.isActive || o.isHeavy(maxUsage) {
+		if !o.isInteractive || o.isHeavy {
 			continue
 		}
-		summary.count++
-		summary.maxUsage, summary.hasBaseline = max(summary.maxUsage, o.usage), summary.hasBaseline || o.hasBaseline
+		if o.baselineSeconds > 0 && (summary.baselineSeconds == 0 || o.baselineSeconds < summary.baselineSeconds) {
+			summary.baselineSeconds = o.baselineSeconds
+		}
 		for kind := range kindCount {
 			samples[kind] += o.samples[kind]
 			slowSamples[kind] += o.slowSamples[kind]
@@ -99,25 +95,30 @@ func summarizeNeighbors(observations []observation, maxUsage float64) (summary n
 		summary.slowFraction = max(summary.slowFraction, slowSamples[kind]/(samples[kind]+priorSampleCount))
 		summary.newSlowSeconds = max(summary.newSlowSeconds,
 			slowTimeConstant.Seconds()*newSlowSamples[kind]/(samples[kind]+priorSampleCount))
-		summary.slowSamples += slowSamples[kind]
 	}
 	return summary
 }
 
-// controller is the state that the limits of a node share.
+// controller is the state that the windows of a node share.
 type controller struct {
-	coreCount float64
-	// holdSeconds must pass before a limit rises.
+	coreCount, baselineSeconds, scale float64
+	// holdSeconds must pass before the scale rises.
 	holdSeconds float64
+	// These have passed since a partition was limited, and since one was draining.
+	unlimitedTime, drainedTime time.Duration
 }
 
-// computeBurstLimit returns the rate of the calls over maxBurstBacklog, for a partition without a limit.
-func (c *controller) computeBurstLimit(o observation) float64 {
-	return max(burstLimitPerCore*c.coreCount, burstHeadroom*max(o.usage, o.normalUsage))
+func newController(coreCount int) controller {
+	return controller{coreCount: float64(min(coreCount, maxWindowCores)), baselineSeconds: priorBaselineSeconds, scale: 1, drainedTime: drainTimeout}
 }
 
-// computeFactor returns the change of the limits in an interval of length seconds. Slow calls are paid for with
-// time at a lower limit, in which they amount to targetSlowFraction: half by a cut, and half by delaying the next rise.
+func (c *controller) computeWindows(limitedCount int) windows {
+	seconds := windowFraction * c.coreCount * max(c.baselineSeconds, minBaselineSeconds)
+	return windows{heavy: convertToDuration(seconds * c.scale / float64(max(limitedCount, 1))), ordinary: convertToDuration(seconds)}
+}
+
+// computeFactor returns the change of the scale in an interval of length seconds. Slow calls are paid for with
+// time at a lower scale, in which they amount to targetSlowFraction: half by a cut, and half by delaying the next rise.
 func (c *controller) computeFactor(neighbors neighborSummary, seconds float64) float64 {
 	penaltySeconds := neighbors.newSlowSeconds / targetSlowFraction / 2
 	cut := min(increaseRate*penaltySeconds, decreaseRate*seconds)
@@ -127,53 +128,46 @@ func (c *controller) computeFactor(neighbors neighborSummary, seconds float64) f
 	return math.Exp(increaseRate*(seconds-heldSeconds) - cut)
 }
 
-// decideLimits returns the limits after an interval of length elapsed. These hold for each limit:
-//   - It exists only while a neighbor is active, so an idle share is lent in full.
-//   - It is at least minLimitPerCore of the cores, the partition's normal usage with headroom, and the usage of any neighbor.
-//   - Above that, it rises while the neighbors keep their latency, and falls while they do not.
-func (c *controller) decideLimits(observations []observation, elapsed time.Duration) decision {
-	var maxUsage, limitSum, limitCount float64
-	var isDraining, hasUnlimited bool
+// decideWindows returns the windows after an interval of length elapsed. No measurement has to precede their bound.
+// The scale only lends the heavy partitions what the neighbors' latency leaves, and takes at most half from them.
+func (c *controller) decideWindows(observations []observation, elapsed time.Duration) (result decision) {
+	limitedCount := 0
+	c.drainedTime += elapsed
 	for index := range observations {
-		o := &observations[index]
-		maxUsage, isDraining = max(maxUsage, o.usage), isDraining || o.isDraining
-		hasUnlimited = hasUnlimited || o.isActive && o.limit == 0
-		if o.isLimitInUse() {
-			limitSum, limitCount = limitSum+o.limit, limitCount+1
+		if observations[index].isDraining {
+			c.drainedTime = 0
+		}
+		if observations[index].isLimited {
+			limitedCount++
+			result.meanUsage += (observations[index].usage - result.meanUsage) / float64(limitedCount)
 		}
 	}
-	neighbors := summarizeNeighbors(observations, maxUsage)
-	isHarmed := neighbors.slowFraction > triggerSlowFraction && neighbors.slowSamples >= minTriggerSlowSamples
-	seconds, factor := min(elapsed, 2*updateInterval).Seconds(), 1.0
-	if limitCount == 0 {
-		c.holdSeconds = 0
-	} else if neighbors.hasBaseline && !isDraining {
-		factor = c.computeFactor(neighbors, seconds)
+	neighbors := summarizeNeighbors(observations)
+	if neighbors.baselineSeconds > 0 {
+		c.baselineSeconds = neighbors.baselineSeconds
 	}
-
-	result := decision{limits: make([]float64, len(observations))}
-	for index := range observations {
-		o, limit := &observations[index], 0.0
-		switch {
-		case o.limit == 0 && (neighbors.count == 0 || !o.isHeavy(maxUsage)):
-		case o.limit > 0 && (!hasUnlimited || o.sinceDelay > releaseTimeout):
-		case o.isDraining || o.limit == 0 && (isHarmed || o.backlog >= severeBacklog && !neighbors.hasBaseline):
-			limit = max(o.limit, initialLimitFraction*o.usage, initialLimitPerCore*c.coreCount)
-		case o.isLimitInUse():
-			// The limits that are in use converge to their mean within about a second.
-			limit = factor * (o.limit + seconds*(limitSum/limitCount-o.limit))
-		default:
-			limit = o.limit
-		}
-		lowestLimit := max(minLimitPerCore*c.coreCount, normalHeadroom*o.normalUsage, neighbors.maxUsage)
-		if limit > 0 {
-			result.limits[index] = max(limit, lowestLimit)
-		}
-		if o.isDraining || o.limit == 0 && o.backlog >= severeBacklog {
-			result.load = loadSaturated
-		} else if limit > normalHeadroom*lowestLimit || limit > 0 && neighbors.slowFraction <= targetSlowFraction {
-			result.load = max(result.load, loadLimited)
-		}
+	if c.unlimitedTime += elapsed; limitedCount > 0 {
+		c.unlimitedTime = 0
 	}
+	if c.unlimitedTime > scaleTimeout {
+		c.scale, c.holdSeconds = 1, 0
+	} else if limitedCount > 0 && neighbors.baselineSeconds > 0 {
+		c.scale = min(max(c.scale*c.computeFactor(neighbors, min(elapsed, 2*updateInterval).Seconds()), minScale), maxScale)
+	}
+	switch {
+	case c.drainedTime < drainTimeout:
+		result.load = loadSaturated
+	case limitedCount > 0 && (c.scale > minScale || neighbors.slowFraction <= targetSlowFraction):
+		result.load = loadLimited
+	}
+	result.windows = c.computeWindows(limitedCount)
 	return result
+}
+
+// computeWeight returns a partition's next weight, after an interval of length elapsed.
+func (o *observation) computeWeight(weight, meanUsage float64, elapsed time.Duration) float64 {
+	if !o.isLimited || meanUsage == 0 {
+		return 1
+	}
+	return min(max(weight*math.Exp(elapsed.Seconds()*(1-o.usage/meanUsage)), 1.0/maxWeight), maxWeight)
 }

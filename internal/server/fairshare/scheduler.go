@@ -1,33 +1,35 @@
 // Package fairshare keeps one partition's overload from delaying the other partitions of its node.
 //
 // Fair queues divide a saturated resource, but most of a node's queues cannot be made fair: the Go scheduler, the garbage
-// collector, the Raft log, the disk and the network. They are short only while the node is not saturated. So a partition
-// that has a backlog and delays its neighbors gets a rate limit, before its calls reach any of them. The limit is in
-// measured time, and follows the neighbors' latency. See journal/fair-shares.md.
+// collector, the Raft log, the disk and the network. So beside a light neighbor each partition has a window, which bounds
+// the cost of its started calls, and with that what a neighbor can wait behind in any of those queues. Further calls wait
+// here, or are refused. The bound holds from a partition's first call. See journal/fair-shares.md.
 package fairshare
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // ErrOverShare is the refusal of a call that Admit has not admitted.
 var ErrOverShare = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 	"the partition is over its share of the node")
 
-// Scheduler has a share for each partition that the node has served lately. It starts no goroutine and reads no clock,
-// so its decisions are a function of the calls that it is told of. It is safe for concurrent use.
+// Scheduler has a share for each partition that the node has served lately. Its methods take the name of any of the
+// partition's ranges. It starts no goroutine and reads no clock, so its decisions are a function of the calls that it is
+// told of. It is safe for concurrent use.
 type Scheduler struct {
 	host Host
-	// shares maps a client-visible name to its *share. Each was owned or served when it was added.
+	// shares maps the user's name of a partition to its *share. Each was owned or served when it was added.
 	shares sync.Map
-	// interactiveCount is the number of shares with isInteractive.
-	interactiveCount atomic.Int64
+	// lightCount is the number of shares with isLight.
+	lightCount atomic.Int64
+	// windows holds the controller's latest decision.
+	windows atomic.Pointer[windows]
 
 	// updateMutex serializes update, guards controller, and precedes the mutex of a share. updatedAt is nil before the first call.
 	updateMutex sync.Mutex
@@ -38,94 +40,120 @@ type Scheduler struct {
 // Host is what a scheduler needs of its node.
 type Host struct {
 	CoreCount int
-	// IsOwned reports whether the node's group owns partition.
-	IsOwned func(partition string) bool
-	// TakeWriteTime returns the time that the partition's store has spent on writes since the previous call.
-	TakeWriteTime func(partition string) time.Duration
+	// IsOwned reports whether the node's group owns the range rangeName.
+	IsOwned func(rangeName string) bool
+	// TakeWriteTime returns the time that the range's store has spent on writes since the previous call.
+	TakeWriteTime func(rangeName string) time.Duration
 }
 
 // New returns a scheduler without shares.
 func New(host Host) *Scheduler {
-	return &Scheduler{host: host, controller: controller{coreCount: float64(host.CoreCount)}}
+	s := &Scheduler{host: host, controller: newController(host.CoreCount)}
+	s.windows.Store(new(s.controller.computeWindows(0)))
+	return s
 }
 
-// Ticket is an admitted call. The zero value is one that is not counted.
+// Call describes a call to Admit.
+type Call struct {
+	RangeName    string
+	Kind         Kind
+	RequestBytes int
+	// If the call has to wait, Starter later gets it back with Payload.
+	Starter Starter
+	Payload any
+}
+
+// Starter starts calls that have waited.
+type Starter interface {
+	// StartCalls must not block, and must not Finish a ticket before it returns. It can precede the return of Admit.
+	StartCalls(calls []StartedCall)
+}
+
+// StartedCall is a call whose wait has ended.
+type StartedCall struct {
+	Ticket  Ticket
+	Payload any
+}
+
+// Admission is the result of Admit.
+type Admission int
+
+// The caller must Finish the ticket of a call that is Started. A Queued one gets its ticket through its Starter.
+const (
+	Started Admission = iota
+	Queued
+	Refused
+)
+
+// Ticket is a started call. The zero value is one that is not counted.
 type Ticket struct {
-	// Delay is how long the call must wait before it starts.
-	Delay time.Duration
-
-	share        *share
-	kind         Kind
-	unitCount    int
-	waitingBytes int
-	isUnlimited  bool
+	share     *share
+	flowIndex int
+	unitCount int
+	cost      time.Duration
 }
 
-func (s *Scheduler) getShare(partition string) *share {
-	value, _ := s.shares.Load(partition)
+func (s *Scheduler) getShare(rangeName string) *share {
+	value, _ := s.shares.Load(messagepb.GetPartitionName(rangeName))
 	found, _ := value.(*share)
 	return found
 }
 
-// Admit decides on a call whose encoded request has requestBytes. Unless it is refused, the caller must Finish the ticket.
-func (s *Scheduler) Admit(now time.Time, partition string, kind Kind, requestBytes int) (_ Ticket, isAdmitted bool) {
-	s.updateIfOlder(now, maxUpdateAge)
-	found := s.getShare(partition)
-	if found == nil {
-		if !s.host.IsOwned(partition) {
-			return Ticket{}, true
-		}
-		found = s.addShare(now, partition)
-	}
-	hasNeighbor := s.hasInteractiveNeighbor(found)
-	found.mutex.Lock()
-	defer found.mutex.Unlock()
-	return found.admitCall(now, kind, requestBytes, hasNeighbor)
-}
-
-func (s *Scheduler) addShare(now time.Time, partition string) *share {
-	added := &share{name: partition, calledAt: now}
-	added.setLimit(now, 0, s.controller.computeBurstLimit(observation{}))
-	value, _ := s.shares.LoadOrStore(partition, added)
+func (s *Scheduler) addShare(now time.Time, rangeName string) *share {
+	name := messagepb.GetPartitionName(rangeName)
+	value, _ := s.shares.LoadOrStore(name, &share{scheduler: s, name: name, calledAt: now, weight: 1, stores: map[string]*storeUsage{}})
 	return value.(*share)
 }
 
-// Wait returns once the call may start, or ErrOverShare if ctx ends before that.
-func (t Ticket) Wait(ctx context.Context) error {
-	if t.Delay > 0 && notify.Sleep(ctx, t.Delay) != nil {
-		return ErrOverShare
+// Admit decides whether call starts now, later or never.
+func (s *Scheduler) Admit(now time.Time, call Call) (Ticket, Admission) {
+	s.updateIfOlder(now, maxUpdateAge)
+	found := s.getShare(call.RangeName)
+	if found == nil {
+		if !s.host.IsOwned(call.RangeName) {
+			return Ticket{}, Started
+		}
+		found = s.addShare(now, call.RangeName)
 	}
-	return nil
+	found.mutex.Lock()
+	ticket, admission := found.admitCall(now, call)
+	released := found.releaseCalls()
+	found.mutex.Unlock()
+	released.startCalls()
+	return ticket, admission
 }
 
 // Finish ends the call, whatever its result.
 func (t Ticket) Finish() {
-	if t.share != nil {
-		t.share.mutex.Lock()
-		defer t.share.mutex.Unlock()
-		t.share.finishCall(t)
+	if t.share == nil {
+		return
 	}
+	t.share.mutex.Lock()
+	t.share.finishCall(t)
+	released := t.share.releaseCalls()
+	t.share.mutex.Unlock()
+	released.startCalls()
 }
 
-// RecordSuccess counts a call that has succeeded after latency, of which it used a core or the disk for workTime. A
-// write's workTime comes from TakeWriteTime instead. The result reports whether the partition has a limit.
-func (s *Scheduler) RecordSuccess(now time.Time, partition string, kind Kind, latency, workTime time.Duration) (isLimited bool) {
-	found := s.getShare(partition)
+// RecordSuccess counts a call that has succeeded latency after its start, of which it used a core or the disk for
+// workTime. A write's workTime comes from TakeWriteTime instead. The result reports whether the partition is limited.
+func (s *Scheduler) RecordSuccess(now time.Time, rangeName string, kind Kind, latency, workTime time.Duration) (isLimited bool) {
+	found := s.getShare(rangeName)
 	if found == nil {
-		found = s.addShare(now, partition)
+		found = s.addShare(now, rangeName)
 	}
 	found.mutex.Lock()
-	found.recordSuccess(now, kind, latency, workTime)
-	isLimited = found.limit > 0
+	found.recordSuccess(now, rangeName, kind, latency, workTime)
+	isLimited = found.isLimited()
 	found.mutex.Unlock()
 	s.updateIfOlder(now, updateInterval)
 	return isLimited
 }
 
 // RecordFailure counts a call that has timed out or, if isRefused, that another limit of the node has refused as
-// overloaded. The result reports whether the partition has a limit.
-func (s *Scheduler) RecordFailure(partition string, isRefused bool) (isLimited bool) {
-	found := s.getShare(partition)
+// overloaded. The result reports whether the partition is limited.
+func (s *Scheduler) RecordFailure(rangeName string, isRefused bool) (isLimited bool) {
+	found := s.getShare(rangeName)
 	if found == nil {
 		return false
 	}
@@ -134,17 +162,17 @@ func (s *Scheduler) RecordFailure(partition string, isRefused bool) (isLimited b
 	if isRefused {
 		found.refusalCount++
 	}
-	return found.limit > 0
+	return found.isLimited()
 }
 
-// HasInteractiveNeighbor reports whether another partition serves reads or small writes, which a large write would delay.
-func (s *Scheduler) HasInteractiveNeighbor(partition string) bool {
-	return s.hasInteractiveNeighbor(s.getShare(partition))
+// HasLightNeighbor reports whether another partition serves reads or small writes, and is not overloaded itself.
+func (s *Scheduler) HasLightNeighbor(rangeName string) bool {
+	return s.hasLightNeighbor(s.getShare(rangeName))
 }
 
-func (s *Scheduler) hasInteractiveNeighbor(own *share) bool {
-	count := s.interactiveCount.Load()
-	if own != nil && own.isInteractive.Load() {
+func (s *Scheduler) hasLightNeighbor(own *share) bool {
+	count := s.lightCount.Load()
+	if own != nil && own.isLight.Load() {
 		count--
 	}
 	return count > 0
@@ -153,8 +181,8 @@ func (s *Scheduler) hasInteractiveNeighbor(own *share) bool {
 // Status describes one partition.
 type Status struct {
 	Partition string
-	// Limit is in seconds of work per second, and 0 if there is none.
-	Limit float64
+	// Window is 0 unless the partition is limited: its calls have lately waited for its window.
+	Window time.Duration
 	// RefusalCount counts from the partition's first call, or its first after shareIdleTimeout without any.
 	RefusalCount uint64
 }
@@ -165,19 +193,28 @@ func (s *Scheduler) ListStatuses(now time.Time) (statuses []Status) {
 	for _, value := range s.shares.Range {
 		found := value.(*share)
 		found.mutex.Lock()
-		statuses = append(statuses, Status{found.name, found.limit, found.refusalCount})
+		status := Status{Partition: found.name, RefusalCount: found.refusalCount}
+		if found.isLimited() {
+			status.Window = found.getWindow()
+		}
 		found.mutex.Unlock()
+		statuses = append(statuses, status)
 	}
 	return statuses
 }
 
-// TakeWorkTimes returns the measured time of each partition's calls since the previous call.
+// TakeWorkTimes returns the measured time of each range's calls since the previous call.
 func (s *Scheduler) TakeWorkTimes() map[string]time.Duration {
 	workTimes := map[string]time.Duration{}
 	for _, value := range s.shares.Range {
 		found := value.(*share)
 		found.mutex.Lock()
-		workTimes[found.name], found.untakenWorkTime = found.untakenWorkTime, 0
+		for rangeName, usage := range found.stores {
+			if workTimes[rangeName] = usage.untakenWorkTime; usage.untakenWorkTime == 0 {
+				delete(found.stores, rangeName)
+			}
+			usage.untakenWorkTime = 0
+		}
 		found.mutex.Unlock()
 	}
 	return workTimes
@@ -189,7 +226,7 @@ func (s *Scheduler) updateIfOlder(now time.Time, age time.Duration) {
 	}
 }
 
-// update ends an interval: it measures each share, decides on the limits, and applies them.
+// update ends an interval: it measures each share, and decides on the windows.
 func (s *Scheduler) update(now time.Time) {
 	if !s.updateMutex.TryLock() {
 		return
@@ -205,37 +242,27 @@ func (s *Scheduler) update(now time.Time) {
 	elapsed := now.Sub(*previous)
 	var shares []*share
 	var observations []observation
-	var interactiveCount int64
+	maxUsage := 0.0
 	for name, value := range s.shares.Range {
 		found := value.(*share)
-		var writeTime time.Duration
-		if found.hasNewWrites.Swap(false) {
-			// After a long gap, the store's count can be from the time when this node was a follower.
-			if writeTime = s.host.TakeWriteTime(found.name); now.Sub(found.writeTimeTakenAt) > maxWriteTimeAge {
-				writeTime = 0
-			}
-			found.writeTimeTakenAt = now
-		}
+		found.collectWriteTimes(now)
 		found.mutex.Lock()
-		idleTime := now.Sub(found.calledAt)
-		if idleTime > shareIdleTimeout {
+		// An idle partition is measured until its normal usage is 0.
+		if idleTime := now.Sub(found.calledAt); idleTime <= (periodCount+1)*periodDuration || found.needsMeasurement() {
+			shares, observations = append(shares, found), append(observations, found.endInterval(now, elapsed))
+			maxUsage = max(maxUsage, observations[len(observations)-1].usage)
+		} else if idleTime > shareIdleTimeout {
 			s.shares.Delete(name)
-		} else if idleTime <= (periodCount+1)*periodDuration || found.limit > 0 {
-			// An idle partition is measured until its normal usage is 0.
-			shares, observations = append(shares, found), append(observations, found.endInterval(now, elapsed, writeTime))
 		}
-		isInteractive := now.Sub(found.interactiveAt) <= activeDuration && now.Sub(found.servedAt) <= activeDuration
 		found.mutex.Unlock()
-		if found.isInteractive.Store(isInteractive); isInteractive {
-			interactiveCount++
-		}
 	}
-	s.interactiveCount.Store(interactiveCount)
-	decided := s.controller.decideLimits(observations, elapsed)
+	decided := s.controller.decideWindows(observations, elapsed)
+	s.windows.Store(&decided.windows)
 	for index, found := range shares {
 		found.mutex.Lock()
-		found.setLimit(now, decided.limits[index], s.controller.computeBurstLimit(observations[index]))
-		found.updateBaselines(now, elapsed, decided.load)
+		found.updateLightness(now, observations[index].isLight(maxUsage))
+		found.weight = observations[index].computeWeight(found.weight, decided.meanUsage, elapsed)
+		found.updateBaselines(elapsed, decided.load)
 		found.mutex.Unlock()
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 const warmupDuration = 4 * time.Second
@@ -81,8 +83,6 @@ func TestNeighborThatStartsDuringAnOverloadIsProtected(t *testing.T) {
 		s.startSource(hotScans)
 		s.runFor(10 * time.Second)
 		neighbor := s.startSource(neighborSource)
-		s.runFor(time.Second / 2) // Its first calls wait behind the backlog that it finds.
-		neighbor.takeResults()
 		s.runFor(30 * time.Second)
 		requireProtected(t, neighbor, baselineP99)
 	})
@@ -97,7 +97,6 @@ func TestOverloadedPartitionsGetEqualTime(t *testing.T) {
 		late.partition = "late"
 		second := s.startSource(late)
 		s.runFor(10 * time.Second)
-		neighbor.takeResults()
 		first.takeResults()
 		second.takeResults()
 		s.runFor(duration)
@@ -118,7 +117,7 @@ func TestOtherFlowsOfAnOverloadedPartitionAreNotRefused(t *testing.T) {
 				s.runFor(time.Second)
 				probe := s.startSource(source{partition: "hot", kind: KindWrite, requestBytes: 50, cost: 3 * time.Millisecond, load: 0.005})
 				s.runFor(10 * time.Second)
-				if actual := probe.takeResults(); actual.refusalCount > 0 || actual.getP99() > 2*targetDelay {
+				if actual := probe.takeResults(); actual.refusalCount > 0 || actual.getP99() > 80*time.Millisecond {
 					t.Errorf("the small writes had %d refusals and a p99 of %v", actual.refusalCount, actual.getP99())
 				}
 			})
@@ -132,10 +131,6 @@ func TestLatencyWithAnotherCauseRefusesNoNormalTraffic(t *testing.T) {
 		busy.load = 0.5
 		hot := s.startSource(busy)
 		s.startNeighbor()
-		// A jump from no traffic is paced until the usage has caught up.
-		if refusalCount := hot.takeResults().refusalCount; refusalCount > 200 {
-			t.Errorf("%d calls were refused at the start; expected at most the 200 of 0.1 s", refusalCount)
-		}
 		for _, s.addedLatency = range []time.Duration{50 * time.Millisecond, 0, 20 * time.Millisecond, 0} {
 			s.runFor(2 * time.Second)
 		}
@@ -150,7 +145,7 @@ func TestLimitRecoversFromLatencyWithAnotherCause(t *testing.T) {
 		s.startNeighbor()
 		hot := s.startSource(hotScans)
 		s.addedLatency = 10 * time.Millisecond
-		s.runFor(30 * time.Second)
+		s.runFor(20 * time.Second)
 		hot.takeResults()
 		s.runFor(10 * time.Second)
 		if served := hot.computeServedLoad(hot.takeResults(), 10*time.Second); served < 0.5 {
@@ -164,12 +159,12 @@ func TestLimitAndShareEndAfterTheOverload(t *testing.T) {
 	neighbor, _ := s.startNeighbor()
 	hot := s.startSource(hotScans)
 	s.runFor(time.Second)
-	if found := s.scheduler.getShare("hot"); found.limit == 0 || found.refusalCount != uint64(hot.results.refusalCount) {
-		t.Errorf("the limit is %v after %d refusals; expected a limit and %d", found.limit, found.refusalCount, hot.results.refusalCount)
+	if found := s.scheduler.getShare("hot"); !found.isLimited() || found.refusalCount != uint64(hot.results.refusalCount) {
+		t.Errorf("isLimited is %t after %d refusals; expected true and %d", found.isLimited(), found.refusalCount, hot.results.refusalCount)
 	}
 	hot.load, neighbor.load = 0, 0.001
-	s.runFor(releaseTimeout + time.Second)
-	if found := s.scheduler.getShare("hot"); found.limit != 0 || found.waitingBytes != 0 || found.kinds[KindScan].pendingUnits != 0 {
+	s.runFor(2 * time.Second)
+	if found := s.scheduler.getShare("hot"); found.isLimited() || found.queuedBytes != 0 || found.startedCost != 0 {
 		t.Errorf("the share is not empty: %+v", found)
 	}
 	s.runFor(shareIdleTimeout)
@@ -180,22 +175,38 @@ func TestLimitAndShareEndAfterTheOverload(t *testing.T) {
 
 func TestWaitingBytesOfAPartitionAreBounded(t *testing.T) {
 	const requestBytes = 1 << 20
-	now, limited := time.Now(), &share{}
-	limited.setLimit(now, 100, 0)
-	waitingCount := 0
+	s := newSimulation(0)
+	s.startNeighbor()
+	counts := map[Admission]int{}
 	for range 100 {
-		if ticket, isAdmitted := limited.admitCall(now, KindWrite, requestBytes, true); isAdmitted && ticket.Delay > 0 {
-			waitingCount++
+		_, admission := s.scheduler.Admit(s.getTime(), Call{RangeName: "hot", Kind: KindWrite, RequestBytes: requestBytes})
+		counts[admission]++
+	}
+	if expected := maxQueuedBytes / (requestBytes + queuedCallOverheadBytes); counts[Started] != 1 || counts[Queued] != expected {
+		t.Errorf("%d writes of %d bytes have started, and %d wait; expected 1 and %d", counts[Started], requestBytes, counts[Queued], expected)
+	}
+}
+
+func TestRangesOfAPartitionHaveOneShare(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, s *simulation) {
+		upper := neighborSource
+		upper.partition = messagepb.FormatRangeName("hot", []byte("m"))
+		s.startSource(upper)
+		s.startSource(hotScans)
+		s.runFor(time.Second)
+		if statuses := s.scheduler.ListStatuses(s.getTime()); len(statuses) != 1 || statuses[0] != (Status{Partition: "hot"}) {
+			t.Errorf("the statuses are %+v; expected one partition without a window", statuses)
 		}
-	}
-	if expected := maxWaitingBytes / (requestBytes + stackBytes); waitingCount != expected {
-		t.Errorf("%d writes of %d bytes wait; expected %d", waitingCount, requestBytes, expected)
-	}
+		if workTimes := s.scheduler.TakeWorkTimes(); workTimes[upper.partition] == 0 || workTimes["hot"] == 0 {
+			t.Errorf("the work times are %v; expected one for each range", workTimes)
+		}
+	})
 }
 
 func TestUnknownPartitionGetsNoShare(t *testing.T) {
 	s := newSimulation(0)
-	ticket, isAdmitted := s.scheduler.Admit(s.getTime(), "unknown", KindGet, 0)
+	ticket, admission := s.scheduler.Admit(s.getTime(), Call{RangeName: "unknown"})
+	isAdmitted := admission == Started
 	ticket.Finish()
 	if s.scheduler.RecordFailure("unknown", true); !isAdmitted || len(s.scheduler.ListStatuses(s.getTime())) != 0 {
 		t.Errorf("isAdmitted is %t, and the statuses are %+v; expected true and none", isAdmitted, s.scheduler.ListStatuses(s.getTime()))
@@ -208,12 +219,12 @@ func TestOnlyReadsAndSmallWritesOfAnotherPartitionAreInteractive(t *testing.T) {
 	load.load = 0.1
 	s.startSource(load)
 	neighbor, _ := s.startNeighbor()
-	if !s.scheduler.HasInteractiveNeighbor("hot") || s.scheduler.HasInteractiveNeighbor("neighbor") {
+	if !s.scheduler.HasLightNeighbor("hot") || s.scheduler.HasLightNeighbor("neighbor") {
 		t.Error("expected an interactive neighbor only for the partition with large writes")
 	}
 	neighbor.load = 0
 	s.runFor(2 * activeDuration)
-	if s.scheduler.HasInteractiveNeighbor("hot") {
+	if s.scheduler.HasLightNeighbor("hot") {
 		t.Error("an idle partition counts as an interactive neighbor")
 	}
 }
@@ -223,9 +234,9 @@ func TestOnsetOfAnOverloadDelaysTheNeighborBriefly(t *testing.T) {
 		neighbor, _ := s.startNeighbor()
 		s.startSource(hotScans)
 		s.runFor(time.Second)
-		// Without pacing, the 256 scans of the first wave would take 128 ms.
-		if actual := slices.Max(neighbor.takeResults().latencies); actual > 60*time.Millisecond {
-			t.Errorf("a call of the neighbor took %v; expected at most 60 ms", actual)
+		// Without a window, the 256 scans of the first wave would take 128 ms. With one, their cost is first underestimated tenfold.
+		if actual := slices.Max(neighbor.takeResults().latencies); actual > 30*time.Millisecond {
+			t.Errorf("a call of the neighbor took %v; expected at most 30 ms", actual)
 		}
 	})
 }
@@ -239,19 +250,20 @@ func TestLimitEndsWithoutSuccessfulCalls(t *testing.T) {
 	hot.load, neighbor.load = 0, 0
 	s.runFor(time.Minute)
 	for index := range 500 {
-		if ticket, isAdmitted := s.scheduler.Admit(s.getTime(), "hot", KindScan, 0); !isAdmitted || ticket.Delay > 0 {
-			t.Fatalf("call %d has isAdmitted %t and a delay of %v; expected no limit", index, isAdmitted, ticket.Delay)
+		if _, admission := s.scheduler.Admit(s.getTime(), Call{RangeName: "hot", Kind: KindScan}); admission != Started {
+			t.Fatalf("call %d has admission %d; expected no limit", index, admission)
 		}
 	}
 }
 
 func TestOneSlowWriteDoesNotBlockLaterBatches(t *testing.T) {
-	now, limited := time.Now(), &share{}
-	limited.kinds[KindWrite].costSeconds = 1
-	limited.setLimit(now, 1, 0)
+	s := newSimulation(0)
+	s.startNeighbor()
+	s.scheduler.addShare(s.getTime(), "hot").kinds[KindWrite].costSeconds = 1
 	for index := range 2 {
-		if _, isAdmitted := limited.admitCall(now.Add(time.Duration(index)*time.Second), KindWrite, 1<<20, true); !isAdmitted {
-			t.Errorf("batch %d was refused; expected one to be admitted each second", index)
+		ticket, admission := s.scheduler.Admit(s.getTime(), Call{RangeName: "hot", Kind: KindWrite, RequestBytes: 1 << 20})
+		if ticket.Finish(); admission != Started {
+			t.Errorf("batch %d has admission %d; expected each to start after the previous one", index, admission)
 		}
 	}
 }

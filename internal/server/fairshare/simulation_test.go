@@ -123,26 +123,41 @@ func (s *simulation) sendCall(c *source) {
 	if c.pendingCount >= maxSourceCalls {
 		return
 	}
-	ticket, isAdmitted := s.scheduler.Admit(s.getTime(), c.partition, c.kind, c.requestBytes)
-	if !isAdmitted {
+	ticket, admission := s.scheduler.Admit(s.getTime(), Call{
+		RangeName: c.partition, Kind: c.kind, RequestBytes: c.requestBytes, Starter: s, Payload: sentCall{c, s.now},
+	})
+	if admission == Refused {
 		c.results.refusalCount++
 		return
 	}
-	c.pendingCount++
-	sentAt := s.now
-	s.schedule(ticket.Delay, func() {
-		startedAt, core := s.now, slices.Index(s.coreFreeAt[:], slices.Min(s.coreFreeAt[:]))
-		s.coreFreeAt[core] = max(s.coreFreeAt[core], s.now) + c.cost
-		jitter := time.Duration(s.random.Int64N(int64(roundTrip)))
-		s.schedule(s.coreFreeAt[core]-s.now+roundTrip+jitter+s.addedLatency, func() {
-			workTime := c.cost
-			if c.kind == KindWrite {
-				s.writeTimes[c.partition], workTime = s.writeTimes[c.partition]+c.cost, 0
-			}
-			s.scheduler.RecordSuccess(s.getTime(), c.partition, c.kind, s.now-startedAt, workTime)
-			ticket.Finish()
-			c.pendingCount--
-			c.results.latencies = append(c.results.latencies, s.now-sentAt)
-		})
+	if c.pendingCount++; admission == Started {
+		s.runCall(sentCall{c, s.now}, ticket)
+	}
+}
+
+type sentCall struct {
+	source *source
+	sentAt time.Duration
+}
+
+func (s *simulation) StartCalls(calls []StartedCall) {
+	for _, call := range calls {
+		s.runCall(call.Payload.(sentCall), call.Ticket)
+	}
+}
+
+func (s *simulation) runCall(call sentCall, ticket Ticket) {
+	c, startedAt, core := call.source, s.now, slices.Index(s.coreFreeAt[:], slices.Min(s.coreFreeAt[:]))
+	s.coreFreeAt[core] = max(s.coreFreeAt[core], s.now) + c.cost
+	jitter := time.Duration(s.random.Int64N(int64(roundTrip)))
+	s.schedule(s.coreFreeAt[core]-s.now+roundTrip+jitter+s.addedLatency, func() {
+		workTime := c.cost
+		if c.kind == KindWrite {
+			s.writeTimes[c.partition], workTime = s.writeTimes[c.partition]+c.cost, 0
+		}
+		s.scheduler.RecordSuccess(s.getTime(), c.partition, c.kind, s.now-startedAt, workTime)
+		ticket.Finish()
+		c.pendingCount--
+		c.results.latencies = append(c.results.latencies, s.now-call.sentAt)
 	})
 }

@@ -22,8 +22,8 @@ const sharedBatchBytes = 16 << 10
 // classifyRequest returns an empty name for a request that uses no share.
 func classifyRequest(request any) (name string, kind fairshare.Kind) {
 	switch request := request.(type) {
-	case *bulkmoverpb.GetRequest:
-		return request.Partition, fairshare.KindGet
+	case *bulkmoverpb.GetRequest, *bulkmoverpb.GetWritePositionRequest:
+		kind = fairshare.KindGet
 	case *bulkmoverpb.ScanSnapshotRequest:
 		return request.Scan.GetPartition(), fairshare.KindScan
 	case *bulkmoverpb.MultiGetRequest, *bulkmoverpb.ScanRequest, *bulkmoverpb.OpenSnapshotRequest:
@@ -45,20 +45,33 @@ func (n *node) admitUnaryCall(
 	if name == "" {
 		return handler(ctx, request)
 	}
-	ticket, isAdmitted := n.shares.Admit(time.Now(), name, kind, proto.Size(request.(proto.Message)))
-	if !isAdmitted {
+	waiter := make(ticketWaiter, 1)
+	ticket, admission := n.shares.Admit(time.Now(), fairshare.Call{
+		RangeName: name, Kind: kind, RequestBytes: proto.Size(request.(proto.Message)), Starter: waiter,
+	})
+	switch admission {
+	case fairshare.Refused:
 		return nil, fairshare.ErrOverShare
+	case fairshare.Queued:
+		select {
+		case ticket = <-waiter:
+		case <-ctx.Done():
+			go func() { (<-waiter).Finish() }()
+			return nil, fairshare.ErrOverShare
+		}
 	}
 	defer ticket.Finish()
-	if err := ticket.Wait(ctx); err != nil {
-		return nil, err
-	}
 	return handler(ctx, request)
 }
 
+// ticketWaiter is the fairshare.Starter of one call.
+type ticketWaiter chan fairshare.Ticket
+
+func (w ticketWaiter) StartCalls(calls []fairshare.StartedCall) { w <- calls[0].Ticket }
+
 // suggestBatchBytes returns the suggested_batch_bytes of a response to a Batch for partition name.
 func (n *node) suggestBatchBytes(name string) uint32 {
-	if n.shares.HasInteractiveNeighbor(name) {
+	if n.shares.HasLightNeighbor(name) {
 		return sharedBatchBytes
 	}
 	return 0
@@ -88,16 +101,16 @@ func (n *node) findOwnedStore(name string) *partition.Store {
 	return partition.GetUsable(local)
 }
 
-// collectShares names the partitions with a limit first, and then those with the most refusals.
+// collectShares names the limited partitions first, and then those with the most refusals.
 func (c stateCollector) collectShares(w sampleWriter) {
 	statuses := c.shares.ListStatuses(time.Now())
 	slices.SortFunc(statuses, func(a, b fairshare.Status) int {
-		return cmp.Or(cmp.Compare(b.Limit, a.Limit), cmp.Compare(b.RefusalCount, a.RefusalCount), cmp.Compare(a.Partition, b.Partition))
+		return cmp.Or(cmp.Compare(b.Window, a.Window), cmp.Compare(b.RefusalCount, a.RefusalCount), cmp.Compare(a.Partition, b.Partition))
 	})
 	for _, share := range statuses[:min(len(statuses), maxPartitionSeries)] {
 		w.add("partition_overload_refusals_total", "The partition's calls that the node has refused as overloaded.",
 			float64(share.RefusalCount), "partition", share.Partition)
-		w.add("partition_share_limit_cores", "The seconds of work per second that the partition may use; 0 is no limit.",
-			share.Limit, "partition", share.Partition)
+		w.add("partition_share_window_seconds", "The work that a limited partition may have in progress; 0 if it is not limited.",
+			share.Window.Seconds(), "partition", share.Partition)
 	}
 }

@@ -96,7 +96,7 @@ func TestOverloadedPartitionIsHeldToItsShareBeforeAndAfterItsMove(t *testing.T) 
 		servedCount.Store(0)
 		shareRefusalCount.Store(0)
 		c.waitUntil(func() error {
-			limit := c.sumPartitionMetric(group, "partition_share_limit_cores", hot)
+			limit := c.sumPartitionMetric(group, "partition_share_window_seconds", hot)
 			refusalCount := c.sumPartitionMetric(group, "partition_overload_refusals_total", hot)
 			return checkCondition(limit > 0 && refusalCount > 0 && shareRefusalCount.Load() > 0,
 				"group %d has a limit of %v and %v refusals, and the client saw %d", group, limit, refusalCount, shareRefusalCount.Load())
@@ -115,7 +115,7 @@ func TestOverloadedPartitionIsHeldToItsShareBeforeAndAfterItsMove(t *testing.T) 
 		stop()
 	}
 	c.waitUntil(func() error {
-		limit := c.sumPartitionMetric(destinationGroup, "partition_share_limit_cores", hot)
+		limit := c.sumPartitionMetric(destinationGroup, "partition_share_window_seconds", hot)
 		return checkCondition(limit == 0, "the partition has a limit of %v without a neighbor", limit)
 	})
 }
