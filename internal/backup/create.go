@@ -39,6 +39,8 @@ type CreateOptions struct {
 	KeepChanges time.Duration
 	// MaxBytesPerSecond limits the keys and values that are copied; 0 is no limit.
 	MaxBytesPerSecond uint64
+	// MaxChunkBytes lowers the size limit of a chunk's file; 0 leaves it.
+	MaxChunkBytes uint64
 	// OnProgress, unless it is nil, is called often, by one goroutine.
 	OnProgress func(Progress)
 	// OnNotice, unless it is nil, gets a sentence for each range that is copied in full although it had a backup, and for

@@ -118,7 +118,7 @@ func (b *rangeBackup) copyFiles(ctx context.Context, minIndex uint64) (*clusterp
 	}
 	var stalls stallDetector
 	_ = transfer.Run(ctx, calls, b.executeCall, func() bool {
-		isDone := copying.step(max(maxBufferedChunks/int(b.copyingRangeCount.Load()), minBufferedChunks))
+		isDone := copying.step(max(maxBufferedChunks/int(b.copyingRangeCount.Load()), minBufferedChunks), b.options.MaxChunkBytes)
 		isOwnerInDoubt.Store(copying.isOwnerInDoubt)
 		if err := stalls.checkProgress(calls.Now, b.receivedBytes.Load()+copying.state.Move.ChangesThrough, copying.describeWait()); err != nil {
 			b.fail(errors.Join(err, copying.session.LastError))

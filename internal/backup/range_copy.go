@@ -85,7 +85,7 @@ func (c *rangeCopy) isComplete() bool {
 }
 
 // step reacts to the results delivered since the previous step. It returns true once isComplete or hasLostChanges holds.
-func (c *rangeCopy) step(maxChunkCount int) (isDone bool) {
+func (c *rangeCopy) step(maxChunkCount int, maxChunkBytes uint64) (isDone bool) {
 	if c.acceptStoredItems(); c.isComplete() {
 		return true
 	}
@@ -108,7 +108,7 @@ func (c *rangeCopy) step(maxChunkCount int) (isDone bool) {
 	if isDue && hasRoom() && c.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
 		c.lastChangesAt = c.calls.Now
 	}
-	for hasRoom() && c.session.CountChunks() < maxChunkCount && c.session.StartChunk(keyrange.Set{c.bounds}, 0) != nil {
+	for hasRoom() && c.session.CountChunks() < maxChunkCount && c.session.StartChunk(keyrange.Set{c.bounds}, maxChunkBytes) != nil {
 	}
 	return false
 }

@@ -28,6 +28,8 @@ const (
 	maxPlannedRanges = 256
 	// DefaultResumeTimeout is the default of RestoreOptions.ResumeTimeout.
 	DefaultResumeTimeout = 10 * time.Minute
+	// MinResumeTimeout covers a few renewals, and MaxResumeTimeout is the control group's limit.
+	MinResumeTimeout, MaxResumeTimeout = 3 * renewalInterval, 7 * 24 * time.Hour
 )
 
 // RestoreOptions names the partition that a restore creates.

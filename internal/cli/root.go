@@ -74,7 +74,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-		newBenchCommand(), newCertsCommand(), newClusterCommand(), newDeleteCommand(), newDemoCommand(),
+		newBackupCommand(), newBenchCommand(), newCertsCommand(), newClusterCommand(), newDeleteCommand(), newDemoCommand(),
 		newDevCommand(), newExportCommand(), newFaultTestCommand(), newGetCommand(), newGroupCommand(),
 		newImportCommand(), newLeaderCommand(), newMoveCommand(), newNodeCommand(), newPartitionCommand(),
 		newPutCommand(), newRebalanceCommand(), newScanCommand(), newStatusCommand(), newTopCommand(),

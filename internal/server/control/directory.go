@@ -25,6 +25,8 @@ type partitionIntent struct {
 	finished chan struct{}
 	// err is the operation's result; it is set before finished is closed.
 	err error
+	// restore is used only while isUncommittedRestore holds.
+	restore restoreLease
 }
 
 // Lookup returns a partition's route from memory. A stale route only causes a redirect, but
@@ -58,7 +60,7 @@ func (s *Service) Lookup(ctx context.Context, request *bulkmoverpb.LookupRequest
 func (s *session) checkCreationConfirmed(name string) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if entry := s.entries[name]; entry != nil && entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
+	if entry := s.entries[name]; entry != nil && entry.State == clusterpb.DirectoryEntry_STATE_CREATING && !isUncommittedRestore(entry) {
 		return newUnconfirmedCreationRefusal(entry)
 	}
 	return nil
@@ -131,31 +133,14 @@ func (a *orderedAction) createPartition(
 		if err := a.checkDataGroup(request.Group); err != nil {
 			return err
 		}
-		entry := a.entries[request.Name]
-		if upper := a.ranges[request.Name]; entry == nil && len(upper) > 0 {
-			entry = upper[0] // Its drop is unfinished.
-		}
-		switch {
-		case entry == nil && a.isRepeated():
+		if entry := a.entries[request.Name]; a.isRepeated() && entry == nil {
 			return bulkmoverpb.NewInvalid("group %d has rejected the creation of partition %q", request.Group, request.Name)
-		case entry == nil:
-		case entry.State == clusterpb.DirectoryEntry_STATE_DROPPING:
-			return bulkmoverpb.NewUnavailable("partition %q may still exist: group %d has not confirmed its drop",
-				request.Name, entry.Group)
-		case a.isRepeated() && entry.Group == request.Group:
+		} else if a.isRepeated() && entry.Group == request.Group && entry.State != clusterpb.DirectoryEntry_STATE_DROPPING {
 			created, intent = entry, a.intents[entry.OperationId]
 			return nil
-		case entry.State == clusterpb.DirectoryEntry_STATE_CREATING:
-			return newUnconfirmedCreationRefusal(entry)
-		default:
-			return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
 		}
-		if err := a.checkNameNotReserved(request.Name); err != nil {
+		if err := a.checkNameIsFree(request.Name, request.Group); err != nil {
 			return err
-		}
-		if a.outages.includes(request.Group) {
-			// The intent would occupy the name until the group returns.
-			return bulkmoverpb.NewUnavailable("%s", a.outages.describeGroup(request.Group))
 		}
 		created = changes.EditEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
 		intent, err = a.beginIntent(changes, created, clusterpb.DirectoryEntry_STATE_CREATING)
@@ -171,6 +156,33 @@ func (a *orderedAction) createPartition(
 	return &bulkmoverpb.Partition{
 		Name: request.Name, Group: request.Group, Epoch: 1, Digest: emptyDigest, CreationId: created.OperationId,
 	}, nil
+}
+
+// checkNameIsFree returns a refusal unless a partition called name may be created in groupID. It requires mutex.
+func (s *session) checkNameIsFree(name string, groupID uint64) error {
+	entry := s.entries[name]
+	if upper := s.ranges[name]; entry == nil && len(upper) > 0 {
+		entry = upper[0] // Its drop is unfinished.
+	}
+	switch {
+	case entry == nil:
+	case entry.State == clusterpb.DirectoryEntry_STATE_DROPPING:
+		return bulkmoverpb.NewUnavailable("partition %q may still exist: group %d has not confirmed its drop", name, entry.Group)
+	case isUncommittedRestore(entry):
+		return s.displaceRestore(entry)
+	case entry.State == clusterpb.DirectoryEntry_STATE_CREATING:
+		return newUnconfirmedCreationRefusal(entry)
+	default:
+		return bulkmoverpb.NewInvalid("partition %q already exists in group %d", entry.Name, entry.Group)
+	}
+	if err := s.checkNameNotReserved(name); err != nil {
+		return err
+	}
+	if s.outages.includes(groupID) {
+		// The intent would occupy the name until the group returns.
+		return bulkmoverpb.NewUnavailable("%s", s.outages.describeGroup(groupID))
+	}
+	return nil
 }
 
 // DropPartition returns once neither the group nor the directory has the partition. It also releases
@@ -294,9 +306,15 @@ func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, inten
 // runIntent proposes the entry's creation or drop until its outcome is final, and persists that. owner orders the
 // commands by ID, so a repeated or delayed one has no effect.
 func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, intent *partitionIntent) {
+	if isUncommittedRestore(entry) {
+		s.runRestore(entry, owner, intent)
+		return
+	}
 	isCreation, propose := entry.State == clusterpb.DirectoryEntry_STATE_CREATING, s.proposeDrop
 	if ownership.IsUnfinishedSplit(entry) {
 		propose = s.proposeSplit
+	} else if isCreation && entry.RestoreContent != nil {
+		propose = s.proposeActivation
 	} else if isCreation {
 		propose = s.proposeCreation
 	}
@@ -315,7 +333,8 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 			if ownership.IsUnfinishedSplit(entry) {
 				changes.EditEntry(s.getRecordsView().NarrowParent(entry))
 			}
-			changes.EditEntry(entry).State = clusterpb.DirectoryEntry_STATE_ACTIVE
+			created := changes.EditEntry(entry)
+			created.State, created.RestoreContent, created.IsRestoreCommitted = clusterpb.DirectoryEntry_STATE_ACTIVE, nil, false
 		default:
 			changes.Entries[entry.Name] = nil
 			s.releaseSources(changes, entry.Name)

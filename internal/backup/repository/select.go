@@ -1,0 +1,79 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/internal/backup/location"
+)
+
+// Selection describes backups. A zero field matches any.
+type Selection struct {
+	Partition string
+	ID        string
+	Version   *uint64
+}
+
+// VisitBackups is VisitManifests for the finished backups that match selection, those of each partition oldest first. A
+// manifest that cannot be read matches any version.
+func VisitBackups(ctx context.Context, source location.Location, selection Selection, visit func(Entry, *Manifest, error) error) error {
+	entries, err := ListBackups(ctx, source, selection.Partition)
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(entry Entry) bool { return cmp.Or(selection.ID, entry.ID) != entry.ID })
+	return VisitManifests(ctx, source, entries, func(entry Entry, manifest *Manifest, err error) error {
+		if err == nil && selection.Version != nil && GetSummary(manifest).Version != *selection.Version {
+			return nil
+		}
+		return visit(entry, manifest, err)
+	})
+}
+
+// NewNotFoundError returns the error for a selection that no backup in source matches.
+func (s Selection) NewNotFoundError(source location.Location) error {
+	text := fmt.Sprintf("%s has no finished backup", source)
+	if s.Partition != "" {
+		text += fmt.Sprintf(" of partition %q", s.Partition)
+	}
+	if s.ID != "" {
+		text += fmt.Sprintf(" with ID %q", s.ID)
+	}
+	if s.Version != nil {
+		text += fmt.Sprintf(" at version %d", *s.Version)
+	}
+	return errors.New(text)
+}
+
+// FindBackup returns the newest backup that matches selection. It fails if the matches are of several partitions or
+// clusters. It never falls back to an older backup because the newest is unreadable, unless selection names a version.
+func FindBackup(ctx context.Context, source location.Location, selection Selection) (newest *Manifest, _ error) {
+	var unreadable error
+	var partitionKey string
+	err := VisitBackups(ctx, source, selection, func(entry Entry, manifest *Manifest, err error) error {
+		switch partitionKey = cmp.Or(partitionKey, entry.PartitionKey); {
+		case partitionKey != entry.PartitionKey:
+			return fmt.Errorf("%s has backups of several partitions; select one with --partition", source)
+		case err != nil:
+			unreadable = err
+		case newest != nil && newest.ClusterId != manifest.ClusterId:
+			return fmt.Errorf("%s has backups of partition %q from the clusters %q and %q; select one with --backup",
+				source, manifest.Partition, newest.ClusterId, manifest.ClusterId)
+		default:
+			newest, unreadable = manifest, nil
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case unreadable != nil && (newest == nil || selection.Version == nil):
+		return nil, unreadable
+	case newest == nil:
+		return nil, selection.NewNotFoundError(source)
+	}
+	return newest, nil
+}
