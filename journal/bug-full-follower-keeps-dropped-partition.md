@@ -15,7 +15,8 @@ Nor can it wait forever, because a forced recovery can discard the removal. So i
 
 **A third bug.** The early removal required a proven log. After a reboot, the proof needs the leader's entries, and so the space that only the removal frees. Dropping the condition was rejected:
 during the log's replay the catalog is behind its stores, so the leader could confirm the catalog while a store holds later writes that the leader's history lacks. An unproven follower now
-needs two prefixes, each confirmed by index and term: the store's data is within its catalog, and its catalog is within the leader's, which has committed the removal. It still keeps a store
-that is damaged, has a superseded copy or records no term, and all stores under a leader of the third release.
+needs two prefixes, each confirmed by index and term: the store's data is within its catalog, and its catalog is within the leader's, which has committed the removal. That kept a store
+that is damaged, has a superseded copy or records no term. So the follower first offers the end of its whole log: if the leader has applied that, any store may go, as it would on a proven
+follower. All stores stay under a leader of the third release.
 
 **Tests.** `TestFullFollowerDeletesADroppedPartition`, `TestRebootedFullFollowerDeletesADroppedPartition` and those in `move/discard_test.go`. **Cost.** One call a second while a follower is full.

@@ -34,29 +34,43 @@ func (r *Replica) runEarlyStoreRemoval(ctx context.Context) error {
 }
 
 // fetchRemovedStores returns the stores to delete. A full follower cannot prove its log, so one with an unproven log
-// needs this evidence instead: the catalog has applied all of the store's data, and the leader has applied all of the
-// catalog's entries and then the removal. The store then holds nothing that the committed log has not removed.
+// needs other evidence that a store holds nothing which the committed log has not removed. Either the leader has applied
+// this whole log, or it has applied this catalog's entries, and the catalog all of the store's data.
 func (r *Replica) fetchRemovedStores(ctx context.Context, leaderID uint64) ([]uint64, error) {
-	request, isProven := &clusterpb.ListRemovedStoresRequest{}, r.isLogProven()
+	all, withinCatalog := &clusterpb.ListRemovedStoresRequest{}, &clusterpb.ListRemovedStoresRequest{}
 	r.InspectCatalog(func(current *catalog.Catalog, appliedIndex uint64) {
 		for id := range current.GetLastIndexes() {
-			if isProven || r.moves.GetCopy(id).IsWithinHistory(current, appliedIndex) {
-				request.StoreIds = append(request.StoreIds, id)
+			if all.StoreIds = append(all.StoreIds, id); r.moves.GetCopy(id).IsWithinHistory(current, appliedIndex) {
+				withinCatalog.StoreIds = append(withinCatalog.StoreIds, id)
 			}
 		}
-		request.Applied = &clusterpb.LogPosition{Index: appliedIndex, Term: current.GetLastTerm()}
+		all.Applied = &clusterpb.LogPosition{Index: appliedIndex, Term: current.GetLastTerm()}
+		withinCatalog.Applied = all.Applied
 	})
+	if r.isLogProven() {
+		response, err := r.callListRemovedStores(ctx, leaderID, all)
+		return response.GetStoreIds(), err
+	}
+	lastIndex, lastTerm := r.log.GetLastPosition()
+	all.Applied = &clusterpb.LogPosition{Index: lastIndex, Term: lastTerm}
+	for _, request := range []*clusterpb.ListRemovedStoresRequest{all, withinCatalog} {
+		if response, err := r.callListRemovedStores(ctx, leaderID, request); err != nil || response.IsHistoryConfirmed {
+			return response.GetStoreIds(), err
+		}
+	}
+	return nil, nil
+}
+
+func (r *Replica) callListRemovedStores(
+	ctx context.Context, leaderID uint64, request *clusterpb.ListRemovedStoresRequest,
+) (*clusterpb.ListRemovedStoresResponse, error) {
 	connection, err := r.config.Pool.Get(r.peers.getAddress(leaderID), transport.ClassControl)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	response, err := clustergrpc.NewPeerClient(connection).ListRemovedStores(ctx, request)
-	if err != nil || !isProven && !response.IsHistoryConfirmed {
-		return nil, err
-	}
-	return response.StoreIds, nil
+	return clustergrpc.NewPeerClient(connection).ListRemovedStores(ctx, request)
 }
 
 // ListRemovedStores answers runEarlyStoreRemoval. It lists no store of a caller whose catalog is not an earlier state of

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
@@ -61,12 +62,22 @@ func TestDamagedLogsAreRepairedOrCutByTheOperator(t *testing.T) {
 	records.checkRecords(sourceGroup)
 }
 
-func TestFullFollowerDeletesADroppedPartition(t *testing.T) { runDropWithFullFollower(t, false) }
+func TestFullFollowerDeletesADroppedPartition(t *testing.T) { runDropWithFullFollower(t, nil) }
 
 // The follower cannot prove its log, because that takes the entries that it has no space for.
-func TestRebootedFullFollowerDeletesADroppedPartition(t *testing.T) { runDropWithFullFollower(t, true) }
+func TestRebootedFullFollowerDeletesADroppedPartition(t *testing.T) {
+	runDropWithFullFollower(t, func(*testCluster, uint64) {})
+}
 
-func runDropWithFullFollower(t *testing.T, isRebooted bool) {
+func TestRebootedFullFollowerDeletesTheSupersededStoreOfADroppedPartition(t *testing.T) {
+	runDropWithFullFollower(t, func(c *testCluster, id uint64) {
+		path := c.listFiles(id, "stores/*")[0]
+		c.requireNoError(os.Rename(path, path+partition.SupersededSuffix))
+	})
+}
+
+// runDropWithFullFollower reboots the follower unless editDisk is nil, and calls that while the follower is down.
+func runDropWithFullFollower(t *testing.T, editDisk func(*testCluster, uint64)) {
 	c := startCluster(t)
 	records := c.newRecordSet("dropped", sourceGroup)
 	records.putRecord("key", "value")
@@ -82,8 +93,9 @@ func runDropWithFullFollower(t *testing.T, isRebooted bool) {
 	})
 	// The follower cannot append this write, and so receives no later entry.
 	records.putRecord("key", "later")
-	if isRebooted {
+	if editDisk != nil {
 		c.applyToNodes(c.KillNode, full)
+		editDisk(c, full)
 		c.applyToNodes(c.rebootHost, full)
 		c.applyToNodes(c.StartNode, full)
 	}
