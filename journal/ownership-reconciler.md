@@ -64,18 +64,8 @@ The release of cluster version 4 has the code of all three. Each fix was removed
 - The refusal also aborts an open move into a restored group that has an earlier copy of the same partition. A move learns of it only at `BeginIncoming`, so `move start` succeeds and the move
   then aborts with the reason. The rebalancer does not avoid such a destination.
 
-## Limits that stay open
-
-Each has a test in `ownership/known_issue_test.go`. The release of version 4 has them too, by reading its code; the tests were not run against it.
-
-| Fault | A fix would be |
-| --- | --- |
-| A command of the control group arrives after that group's restore | Each data group logs the control group's start ID before its report counts, and refuses the commands of another start. That is a new command and a stored field. |
-| A control backup from an abandoned history reuses IDs | The same logged start ID: records that do not descend from it count as old. |
-
-The checks still exempt the common forms of these. Of 300,000 seeds, 2 now fail instead of 6: 101382 and 268858, both by a late `Activate`, which
-was [closed later](late-activation.md), together with the deletion of quarantined copies at version 4.
-The fixes change the draws of other seeds, so the four that now pass prove nothing by themselves.
+The last limits have their own entries: the [late `Activate`](late-activation.md), with the deletion of quarantined copies at version 4, and the
+[commands and IDs of a restored control group](control-starts.md).
 
 ## Not built
 

@@ -328,3 +328,8 @@ The test now starts its nodes with `--direct-moves`, so every file comes from th
 `TestRestoredGroupOfThePreviousReleaseKeepsItsMovedPartition` ended by moving the partition back onto its quarantined copy. That move [now aborts](late-activation.md), so the test
 requires the abort, the copy and the records at the owner. The ownership simulation no longer exempts a late `Activate`, or the deletion of a quarantined copy at version 4. Its exemption for a
 recovery that deletes an owned copy covered every replacement of the disks, and now covers only an undetectable rollback.
+
+## A queued move in restored records
+
+The destination's report now also shows that such a move has started. `TestMoveThatOnlyOldRecordsShowAsQueuedIsCancelledAtItsSource` therefore stops both groups, not only
+the source, before it expects the cancellation to be refused. `TestMoveThatOnlyOldRecordsShowAsQueuedIsResumedByItsDestination` has the earlier set-up.

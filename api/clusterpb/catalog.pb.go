@@ -1165,8 +1165,10 @@ type Command struct {
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// Unless 0, the start of the control group that has sent the command. A catalog that has adopted another one refuses it.
 	ControlStartId uint64 `protobuf:"fixed64,251,opt,name=control_start_id,json=controlStartId,proto3" json:"control_start_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless 0, the latest term of the group that the sender knows. The command is refused in a later one.
+	MaxTerm       uint64 `protobuf:"varint,252,opt,name=max_term,json=maxTerm,proto3" json:"max_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -1488,6 +1490,13 @@ func (x *Command) GetAdoptControlStart() *AdoptControlStart {
 func (x *Command) GetControlStartId() uint64 {
 	if x != nil {
 		return x.ControlStartId
+	}
+	return 0
+}
+
+func (x *Command) GetMaxTerm() uint64 {
+	if x != nil {
+		return x.MaxTerm
 	}
 	return 0
 }
@@ -3578,7 +3587,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\x83\x13\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\x9f\x13\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3614,7 +3623,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x11set_atomic_prefix\x18\xb7\x02 \x01(\v2%.bulkmover.cluster.v1.SetAtomicPrefixH\x00R\x0fsetAtomicPrefix\x12J\n" +
 	"\radjust_digest\x18\xb8\x02 \x01(\v2\".bulkmover.cluster.v1.AdjustDigestH\x00R\fadjustDigest\x12Z\n" +
 	"\x13adopt_control_start\x18\xfa\x01 \x01(\v2'.bulkmover.cluster.v1.AdoptControlStartH\x00R\x11adoptControlStart\x12)\n" +
-	"\x10control_start_id\x18\xfb\x01 \x01(\x06R\x0econtrolStartIdB\x06\n" +
+	"\x10control_start_id\x18\xfb\x01 \x01(\x06R\x0econtrolStartId\x12\x1a\n" +
+	"\bmax_term\x18\xfc\x01 \x01(\x04R\amaxTermB\x06\n" +
 	"\x04kind\"-\n" +
 	"\x11SetClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\xe6\x01\n" +

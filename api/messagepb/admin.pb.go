@@ -837,7 +837,9 @@ type GroupInventory struct {
 	// The start of the control group whose commands the group accepts; 0 if it accepts those of any.
 	ControlStartId uint64 `protobuf:"fixed64,250,opt,name=control_start_id,json=controlStartId,proto3" json:"control_start_id,omitempty"`
 	// The applied creation, drop or move with the highest ID, among those that name their origin.
-	LatestOrigin  *OperationOrigin `protobuf:"bytes,251,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
+	LatestOrigin *OperationOrigin `protobuf:"bytes,251,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
+	// The term of the catalog's last entry.
+	LastTerm      uint64 `protobuf:"varint,252,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +977,13 @@ func (x *GroupInventory) GetLatestOrigin() *OperationOrigin {
 		return x.LatestOrigin
 	}
 	return nil
+}
+
+func (x *GroupInventory) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
 }
 
 // GroupRegistry is the copy of the cluster's list of groups that each data group stores. It tells a control group with
@@ -4287,7 +4296,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
 	"\tconflicts\x18\x15 \x03(\tR\tconflicts\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xf7\b\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\x95\t\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -4305,7 +4314,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16quarantined_partitions\x18Z \x03(\tR\x15quarantinedPartitions\x12)\n" +
 	"\x10ownership_digest\x18[ \x01(\x06R\x0fownershipDigest\x12)\n" +
 	"\x10control_start_id\x18\xfa\x01 \x01(\x06R\x0econtrolStartId\x12C\n" +
-	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x1aB\n" +
+	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x12\x1c\n" +
+	"\tlast_term\x18\xfc\x01 \x01(\x04R\blastTerm\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +

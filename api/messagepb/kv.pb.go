@@ -1917,8 +1917,10 @@ type Refusal struct {
 	RangeBounds *RangeBounds `protobuf:"bytes,340,opt,name=range_bounds,json=rangeBounds,proto3" json:"range_bounds,omitempty"`
 	// With REASON_INVALID: the keys of a batch have different atomic prefixes.
 	CrossesPrefixes bool `protobuf:"varint,341,opt,name=crosses_prefixes,json=crossesPrefixes,proto3" json:"crosses_prefixes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With REASON_UNAVAILABLE, only between nodes: the command rests on an outdated status of the group. Its sender must build a new one.
+	StaleCommand  bool `protobuf:"varint,250,opt,name=stale_command,json=staleCommand,proto3" json:"stale_command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -2010,6 +2012,13 @@ func (x *Refusal) GetRangeBounds() *RangeBounds {
 func (x *Refusal) GetCrossesPrefixes() bool {
 	if x != nil {
 		return x.CrossesPrefixes
+	}
+	return false
+}
+
+func (x *Refusal) GetStaleCommand() bool {
+	if x != nil {
+		return x.StaleCommand
 	}
 	return false
 }
@@ -2380,7 +2389,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xf0\x04\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\x96\x05\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12\x1d\n" +
@@ -2394,7 +2403,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"superseded\x12#\n" +
 	"\rsnapshot_lost\x18x \x01(\bR\fsnapshotLost\x12=\n" +
 	"\frange_bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\vrangeBounds\x12*\n" +
-	"\x10crosses_prefixes\x18\xd5\x02 \x01(\bR\x0fcrossesPrefixes\"\xe8\x01\n" +
+	"\x10crosses_prefixes\x18\xd5\x02 \x01(\bR\x0fcrossesPrefixes\x12$\n" +
+	"\rstale_command\x18\xfa\x01 \x01(\bR\fstaleCommand\"\xe8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x14\n" +

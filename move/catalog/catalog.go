@@ -91,7 +91,7 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 	if err := c.CheckCommandVersion(command); err != nil {
 		return Effect{}, err
 	}
-	if err := c.checkControlStart(command.GetControlStartId()); err != nil {
+	if err := c.checkSender(command); err != nil {
 		return Effect{}, err
 	}
 	if len(c.state.SuspendedPartitions) > 0 && IsMoveCommand(command) {

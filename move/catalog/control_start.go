@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"fmt"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
@@ -9,17 +11,30 @@ import (
 //
 //   - Once a catalog has adopted a start, it applies no command of another one. An inventory that shows the adoption
 //     therefore has the effect of every command that an earlier start will ever have applied.
+//   - A group without a leader can adopt nothing, and reports from its logs. A command that starts an operation therefore
+//     also names the latest term that its sender knows, which precedes that of the group's next leader.
 //   - Each operation names the start that has allocated its ID, so an inventory also exposes an ID that was used twice.
 //
 // Start IDs are only compared for equality, so no clock orders them. See journal/control-starts.md.
 
-// checkControlStart returns a retryable refusal for a command that the start with senderStartID may not send.
-func (c *Catalog) checkControlStart(senderStartID uint64) error {
-	if adoptedID := c.state.ControlStartId; senderStartID != 0 && adoptedID != 0 && senderStartID != adoptedID {
-		return messagepb.NewUnavailable("the command is from start %x of the control group, and the group has adopted start %x",
+// checkSender returns a retryable refusal for a command that can be from an earlier start of the control group.
+func (c *Catalog) checkSender(command *clusterpb.Command) error {
+	if maxTerm := command.GetMaxTerm(); maxTerm != 0 && maxTerm < c.GetLastTerm() {
+		return newStaleCommandRefusal("the command has max_term %d, and the group is in term %d", maxTerm, c.GetLastTerm())
+	}
+	senderStartID, adoptedID := command.GetControlStartId(), c.state.ControlStartId
+	if senderStartID != 0 && adoptedID != 0 && senderStartID != adoptedID {
+		return newStaleCommandRefusal("the command is from start %x of the control group, and the group has adopted start %x",
 			senderStartID, adoptedID)
 	}
 	return nil
+}
+
+func newStaleCommandRefusal(format string, arguments ...any) error {
+	return &messagepb.RefusalError{
+		Refusal: &messagepb.Refusal{Reason: messagepb.Refusal_REASON_UNAVAILABLE, StaleCommand: true},
+		Message: fmt.Sprintf(format, arguments...),
+	}
 }
 
 func (c *Catalog) adoptControlStart(command *clusterpb.AdoptControlStart) error {
@@ -27,7 +42,7 @@ func (c *Catalog) adoptControlStart(command *clusterpb.AdoptControlStart) error 
 	case command.GetStartId() == 0:
 		return messagepb.NewInvalid("start_id is 0")
 	case adoptedID != command.PreviousStartId && adoptedID != command.StartId:
-		return messagepb.NewUnavailable("previous_start_id is %x, and the group has adopted start %x", command.PreviousStartId, adoptedID)
+		return newStaleCommandRefusal("previous_start_id is %x, and the group has adopted start %x", command.PreviousStartId, adoptedID)
 	}
 	c.state.ControlStartId = command.StartId
 	return nil
@@ -62,5 +77,5 @@ func getOrigin(command *clusterpb.Command) (operationID, startID uint64) {
 // namesControlStart reports whether command sets a field that cluster version 4 lacks.
 func namesControlStart(command *clusterpb.Command) bool {
 	_, originStartID := getOrigin(command)
-	return originStartID != 0 || command.GetControlStartId() != 0
+	return originStartID != 0 || command.GetControlStartId() != 0 || command.GetMaxTerm() != 0
 }

@@ -19,6 +19,7 @@ func (c *Catalog) GetInventory() *messagepb.GroupInventory {
 		IncomingMoveIds:       map[string]uint64{},
 		SuspendedPartitions:   slices.Clone(c.state.SuspendedPartitions),
 		ControlStartId:        c.state.ControlStartId,
+		LastTerm:              c.GetLastTerm(),
 		LatestOrigin:          c.state.LatestOrigin,
 		Registry:              c.getRegistryWithoutDataNodes(),
 	}

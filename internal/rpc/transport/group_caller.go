@@ -181,7 +181,7 @@ func (c *GroupCaller) recordResult(result attemptResult) (shouldRetry bool) {
 		if leader := clusterpb.FindLeaderAddress(refusal.Route); !leader.IsZero() {
 			c.leader = leader
 		}
-	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_UNAVAILABLE,
+	case refusal.GetReason() == bulkmoverpb.Refusal_REASON_UNAVAILABLE && !refusal.StaleCommand,
 		refusal.GetReason() == bulkmoverpb.Refusal_REASON_WRONG_NODE:
 	case refusal == nil && status.Code(result.err) == codes.Unavailable:
 	default:

@@ -39,7 +39,17 @@ func (s *session) adoptControlStart(
 
 // authorizeCommand must precede each proposal about the partitions or the registry of target. It modifies command.
 func (s *session) authorizeCommand(target *group, command *clusterpb.Command) error {
-	return s.readControlStart().AuthorizeCommand(s.getGroupRecord(target), command)
+	if err := s.readControlStart().AuthorizeCommand(s.getGroupRecord(target), command); err != nil || command.ControlStartId == 0 {
+		return err
+	}
+	if command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil {
+		status := target.getLatestPoll().status
+		if status == nil {
+			return bulkmoverpb.NewUnavailable("the control leader has yet to poll group %d", target.id)
+		}
+		command.MaxTerm = status.Inventory.GetLastTerm()
+	}
+	return nil
 }
 
 // proposeInStart is group.proposeCommand for a command that needs authorizeCommand.

@@ -264,6 +264,9 @@ func (g *group) proposeCommand(ctx context.Context, command *clusterpb.Command) 
 	defer cancel()
 	response, err := g.leader.Propose(ctx, command)
 	g.recorder.RaiseCommittedIndex(g.id, response.GetIndex())
+	if bulkmoverpb.GetRefusal(err).GetStaleCommand() {
+		notify.Wake(g.wakeup) // The next attempt needs the present term, or an adoption.
+	}
 	return err
 }
 

@@ -1,0 +1,44 @@
+# A data group obeys one start of the control group
+
+## Problem
+
+The [simulation](ownership-reconciler.md) had two ways left to give a key two owners, and exempted both from its checks.
+
+- A creation was in the network when the control group was restored. Its group reported no unknown operation, the records counted as confirmed, and
+  created the name elsewhere. Then the command arrived.
+- Backup B is later than backup A. A is restored and allocates ID 1 again; then B is restored. Its `last_id` covers the group's highest ID, so B counted as
+  current, although its IDs name other operations.
+
+## Design
+
+A **start** is the control group since its formation or its latest unproven start. Its ID is the sum of the incarnation and the unproven start ID.
+
+1. The control leader stamps each command about a partition with its start. A catalog that has adopted another start refuses it.
+2. A poll that shows another start is followed by `AdoptControlStart`, and only a poll that shows the adoption confirms the records. No stamped command precedes that.
+3. The records have the first ID that each start allocated. A creation, a drop and a move carry that origin, also to the move's destination. A catalog keeps the origin of
+   its highest ID, and records that disagree with it count as old.
+4. A group that waits for its admission reports from its logs, and cannot adopt. A creation, a drop and a `PutMove` therefore carry the group's last polled term too.
+
+An election of the control group writes nothing. An unproven start writes one entry in each group. After an election in a data group, its next operation can be
+refused once, and then waits for one poll and one retry, about 100 ms.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A header that the leader checks, as for a data group's own history | Rejected. A command can pass the check, and reach the log after the report. |
+| Order the starts, and let the highest win | Rejected. The ID comes from a clock, and a mistaken restore would exclude the original disks for good. Adoption is a compare-and-set. |
+| Records are old unless they descend from the adopted start | The first proposal, and wrong: an operator who restores too old a backup must still be able to restore the right one. Only an operation is proof. |
+| Continue the IDs from the clock after each unproven start | Rejected. Operators type move IDs. |
+| The catalog derives the origin from the adopted start | Rejected. A mover can reach a rebuilt destination before the first poll does, and current records would then count as old. |
+| Waiting logs count as no report | Rejected. After a power loss, no accepted group would serve until every other one was accepted. |
+
+## Results
+
+The simulation exempts these faults only at cluster version 4, whose catalog cannot store a start. All of 300,000 seeds pass, half of them at version 5. It has no
+waiting logs, so step 4 has only unit tests. `TestRestoredControlGroupExcludesItsAbandonedCommandsAndRecords` runs both faults on real processes.
+
+## For a rebuild of the control group
+
+A rebuilt group has another incarnation, and so another start. It adopts each group as above, which also excludes a returning earlier control group unless that
+polls again. It must store an origin with a `start_id` of 0 for the IDs that it takes over, which turns their comparison off.
