@@ -153,7 +153,7 @@ func (c *StoreReplica) useClone() (err error) {
 	if hasClone, err := storage.HasClone(c.id); err != nil || !hasClone {
 		return err
 	}
-	if store := c.getOpenStore(); store != nil && !c.isDamaged.Load() && store.GetState().AppliedIndex >= ancestors[0].SplitIndex {
+	if store := c.getOpenStore(); store != nil && !c.isDamaged.Load() && !storemachine.NeedsClone(store.GetState(), ancestors[0]) {
 		return storage.RemoveClone(c.ctx, c.id, pacing.Unlimited{})
 	}
 	c.usable.Store(nil)

@@ -88,6 +88,12 @@ func NarrowForRepair(state, peer *clusterpb.StoreState) error {
 	return nil
 }
 
+// NeedsClone reports whether a clone should replace the store that was split off from parent. own is that store's state,
+// or nil if it is damaged. A store that is past the split has writes and results that the clone lacks.
+func NeedsClone(own *clusterpb.StoreState, parent *clusterpb.SplitHistory_Ancestor) bool {
+	return own.GetAppliedIndex() < parent.SplitIndex
+}
+
 // precedesSplit reports whether a repair's export at snapshotIndex can have records outside the bounds of state.
 func precedesSplit(state *clusterpb.StoreState, snapshotIndex uint64) bool {
 	return state.Repair != nil && snapshotIndex < state.SplitIndex

@@ -54,10 +54,10 @@ func (s *simulation) startWorkload(model *partitionModel, load *workload) {
 
 // drawRecords returns puts and deletions. Half are of a few hot keys, spread over the key space.
 func (s *simulation) drawRecords(model *partitionModel, load *workload) (records []record) {
-	pairCount := model.keyCount / 2
+	pairCount := (model.endKey - model.startKey) / 2
 	for range 1 + s.random.IntN(maxWriteKeys) {
 		pair := drawElement(s.random, s.random.IntN(pairCount), s.random.IntN(hotKeyCount)*pairCount/hotKeyCount)
-		drawn := record{key: 2*pair + 1}
+		drawn := record{key: model.startKey + 2*pair + 1}
 		if s.drawChance(load.largeKeyProbability) {
 			drawn.key--
 		}
@@ -70,7 +70,7 @@ func (s *simulation) drawRecords(model *partitionModel, load *workload) (records
 }
 
 func (s *simulation) newWrite(model *partitionModel, records []record) *clusterpb.Write {
-	write := &clusterpb.Write{Partition: model.name}
+	write := &clusterpb.Write{Partition: model.name, AllowsAnyPrefixes: s.splitProbability > 0}
 	for _, written := range records {
 		write.Mutations = append(
 			write.Mutations,
@@ -110,7 +110,7 @@ func (s *simulation) sendAttempts(
 		&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: write}},
 		timeout,
 		func(response proto.Message, err error) {
-			expected, hasApplied := model.outcomes[write]
+			expected, hasApplied := model.outcomes[s.getFirstAttempt(write)]
 			switch {
 			case err == nil:
 				s.checkAcknowledgement(model, write, response.(*bulkmoverpb.CompareAndSwapResponse))
@@ -118,6 +118,7 @@ func (s *simulation) sendAttempts(
 				model.writePosition = response.(*bulkmoverpb.CompareAndSwapResponse).WritePosition
 			case write.Id != nil && attemptCount < maxAttemptCount:
 				s.schedule(s.drawDuration(0, attemptTimeout), func() {
+					model, write := s.routeWrite(model, write)
 					if leaders := model.owner.listLeaders(); len(leaders) > 0 {
 						to = drawElement(s.random, leaders...)
 					}
@@ -152,7 +153,7 @@ func (s *simulation) checkAcknowledgement(
 	write *clusterpb.Write,
 	response *bulkmoverpb.CompareAndSwapResponse,
 ) {
-	expected, hasApplied := model.outcomes[write]
+	expected, hasApplied := model.outcomes[s.getFirstAttempt(write)]
 	if !hasApplied || expected != (storemachine.Outcome{Applied: response.Swapped, Version: response.Version}) {
 		s.failf(
 			"the write {%v} is acknowledged with {%v}, expected %+v (applied: %t)",
@@ -171,10 +172,13 @@ func (s *simulation) checkAcknowledgement(
 
 // sendRead scans some keys, which must reflect every write that was committed before now.
 func (s *simulation) sendRead(to *node, model *partitionModel) {
-	minVersion, start := model.version, s.random.IntN(model.keyCount)
+	minVersion, start, maxEndKey := model.version, s.random.IntN(model.keyCount), model.endKey
 	s.sendMessage(nil, to, func() {
 		to.readPartition(model.name, func(local *store) {
 			s.counts["read served"]++
+			if startKey, endKey := local.getOwnKeys(); startKey != model.startKey || endKey > maxEndKey {
+				s.failf("a read of %s sees keys [%d, %d), expected at most [%d, %d)", model.name, startKey, endKey, model.startKey, maxEndKey)
+			}
 			if !local.isReadUnchecked {
 				local.checkAgainstModel("in a read", minVersion, start, min(start+maxScanKeys, model.keyCount))
 			}

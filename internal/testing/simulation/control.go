@@ -13,6 +13,7 @@ import (
 
 const (
 	controlPollInterval = 100 * time.Millisecond
+	maxRangeCount       = 6
 	operatorAbortReason = "cancelled by the operator"
 )
 
@@ -122,10 +123,17 @@ func (s *simulation) classifyAbort(move *moveRecord) string {
 	return ""
 }
 
-// runOperator takes one random action on the partition's latest move, or starts another.
+// runOperator takes one random action on the partition's latest move, or starts another or a split.
 func (s *simulation) runOperator(model *partitionModel) {
+	if model.isSplitting {
+		return
+	}
 	if len(model.moves) == 0 || model.moves[len(model.moves)-1].hasEnded {
-		s.startRandomMove(model)
+		if pairCount := (model.endKey - model.startKey) / 2; pairCount > 1 && len(s.models) < maxRangeCount && s.drawChance(s.splitProbability) {
+			s.startSplit(model, model.startKey+2*(1+s.random.IntN(pairCount-1)))
+		} else {
+			s.startRandomMove(model)
+		}
 		return
 	}
 	move := model.moves[len(model.moves)-1]

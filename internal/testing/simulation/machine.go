@@ -134,6 +134,7 @@ func (n *node) superviseMachines() {
 		}
 		return
 	}
+	n.superviseDivider()
 	for _, id := range n.catalog.ListUnfinishedMoves() {
 		if n.movers[id] == nil {
 			n.startMover(id)

@@ -64,6 +64,10 @@ func (h keyHistory) hasValueSince(position, value uint64) bool {
 type partitionModel struct {
 	partitionShape
 	name string
+	// The model is that of the keys [startKey, endKey). nextRange has the following ones, and is nil for the last range.
+	startKey, endKey int
+	nextRange        *partitionModel
+	isSplitting      bool
 	// version counts the committed writes, and histories holds each key's values by version.
 	version   uint64
 	histories []keyHistory
@@ -86,7 +90,7 @@ type partitionModel struct {
 func (s *simulation) createPartition(shape partitionShape, owner *group) {
 	shape.maxSplitBytes = cmp.Or(shape.maxSplitBytes, transfer.ChunkBytes)
 	model := &partitionModel{
-		partitionShape: shape, name: fmt.Sprintf("p%d", len(s.models)), owner: owner,
+		partitionShape: shape, name: fmt.Sprintf("p%d", len(s.models)), owner: owner, endKey: shape.keyCount,
 		outcomes: map[*clusterpb.Write]storemachine.Outcome{}, refused: map[*clusterpb.Write]bool{},
 	}
 	for key := range shape.keyCount {
@@ -103,9 +107,13 @@ func (s *simulation) findModel(name string) *partitionModel {
 	return s.models[slices.IndexFunc(s.models, func(model *partitionModel) bool { return model.name == name })]
 }
 
-// recordCommittedWrite applies write to model at most once. Every attempt of a write has the same message.
+// recordCommittedWrite applies write to model at most once.
 func (s *simulation) recordCommittedWrite(model *partitionModel, write *clusterpb.Write, isStale bool) {
+	write = s.getFirstAttempt(write)
 	_, hasApplied := model.outcomes[write]
+	if hasApplied && write.Partition != model.name {
+		s.counts["write repeated at another range"]++
+	}
 	switch {
 	case model.refused[write] || hasApplied && write.Id == nil:
 		s.failf("the write {%v} committed after it was refused, or twice", write)
@@ -135,8 +143,13 @@ func (s *store) checkAgainstModel(phase string, minVersion uint64, start, end in
 	if version < minVersion || version > s.model.version {
 		s.failf("%s: %s is at version %d, expected %d to %d", phase, s.model.name, version, minVersion, s.model.version)
 	}
+	ownStart, ownEnd := s.getOwnKeys()
 	for key := start; key < end; key++ {
-		if expected := s.model.histories[key].getValueAt(version); s.values[key] != expected || !s.isIngested[key] {
+		var expected uint64
+		if key >= ownStart && key < ownEnd {
+			expected = s.model.histories[key].getValueAt(version)
+		}
+		if s.values[key] != expected || !s.isIngested[key] {
 			s.failf("%s: key %d of %s is %d (ingested: %t) at version %d, expected %d",
 				phase, key, s.model.name, s.values[key], s.isIngested[key], version, expected)
 		}

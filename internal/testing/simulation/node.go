@@ -56,8 +56,9 @@ type disk struct {
 	log []*entry
 	// commitIndex is not synced, and can fall back in a crash as far as a membership change.
 	commitIndex uint64
-	stores      map[uint64]*store
-	staging     map[stagedFileID]*stagedFile
+	// clones holds the clones that splits have left, by the ID of the store that each is for.
+	stores, clones map[uint64]*store
+	staging        map[stagedFileID]*stagedFile
 }
 
 type process struct {
@@ -99,7 +100,10 @@ func (n *node) String() string { return n.address }
 func (n *node) isRunning() bool { return n.process != nil && !n.isPaused }
 
 func (n *node) formatDisk() {
-	n.disk = disk{replicaID: n.allocateID(), stores: map[uint64]*store{}, staging: map[stagedFileID]*stagedFile{}}
+	n.disk = disk{
+		replicaID: n.allocateID(), stores: map[uint64]*store{}, clones: map[uint64]*store{},
+		staging: map[stagedFileID]*stagedFile{},
+	}
 }
 
 // runInProcess runs run now, after the pause in force, or never if owner has ended.
@@ -240,6 +244,9 @@ func (s *simulation) addGroup() {
 		g.nodes, s.nodes, s.nodesByAddress[n.address] = append(g.nodes, n), append(s.nodes, n), n
 	}
 	g.address, g.reference, g.committed = clusterpb.NewGroupAddress(g.id, members), catalog.New(members), []*entry{{}}
+	if !s.isAtVersion4 {
+		g.reference, _ = catalog.NewAtVersion(members, clusterpb.MaxClusterVersion)
+	}
 	s.groups = append(s.groups, g)
 	for _, n := range g.nodes {
 		n.snapshot, n.commitIndex = s.newSnapshot(g.reference, 1, 0), 1

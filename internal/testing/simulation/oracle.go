@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -71,8 +73,15 @@ func (g *group) observeCommit(index uint64, committed *entry) {
 		g.counts["command refused at apply"]++
 		return
 	}
+	if split := command.GetSplitPartition(); split != nil && effect.IsStoreCommand {
+		g.recordSplit(split, effect.StoreID)
+	}
 	if effect.IsStoreCommand {
 		g.applyToReference(index, command, effect.StoreID)
+	}
+	if effect.SecondStoreID != 0 {
+		g.applyToReference(index, command, effect.SecondStoreID)
+		g.checkSummaries()
 	}
 	if command.GetWrite() == nil && command.GetIngest() == nil {
 		g.checkDecision(command)
@@ -88,13 +97,18 @@ func (g *group) applyToReference(index uint64, command *clusterpb.Command, store
 		g.references[storeID] = g.newReferenceStore(g.findModel(g.reference.GetStore(storeID).Partition))
 	}
 	reference := g.references[storeID]
-	result := reference.applyCommand(index, command)
+	result := reference.applyCommand(storeID, index, command)
 	reference.flush()
 	reference.states = append(reference.states, reference.state)
 	if write := command.GetWrite(); write != nil {
 		if reference.model.owner != g {
 			g.failf("group %d accepts a write to %s, which group %d owns",
 				g.id, write.Partition, reference.model.owner.id)
+		}
+		for _, written := range decodeWrite(write) {
+			if written.key < reference.model.startKey || written.key >= reference.model.endKey {
+				g.failf("%s accepts a write to key %d, which is outside its range", write.Partition, written.key)
+			}
 		}
 		g.recordCommittedWrite(reference.model, write, result.IsStale)
 		if version := reference.state.Summary.Version; version != reference.model.version {
@@ -270,6 +284,9 @@ func (s *simulation) checkOwners() {
 			if record.Epoch != model.epoch+1 {
 				s.failf("group %d serves %s at epoch %d, expected %d", g.id, model.name, record.Epoch, model.epoch+1)
 			}
+			if start, end := g.references[record.StoreId].getOwnKeys(); start != model.startKey || end != model.endKey {
+				s.failf("%s is activated with keys [%d, %d), expected [%d, %d)", model.name, start, end, model.startKey, model.endKey)
+			}
 			g.references[record.StoreId].checkAgainstModel("at the activation", model.version, 0, model.keyCount)
 			model.owner, model.epoch = g, record.Epoch
 		}
@@ -292,7 +309,8 @@ func (c *storeCopy) checkAppliedState() {
 	}
 	expected := states[position]
 	if !state.Summary.HasSameContent(expected.Summary) || state.Summary.Version != expected.Summary.Version ||
-		!hasSameCoverage(state, expected) ||
+		!hasSameCoverage(state, expected) || !proto.Equal(state.Bounds, expected.Bounds) ||
+		state.Summary.ProvisionalIndex != expected.Summary.ProvisionalIndex ||
 		state.Move.GetChangesThrough() != expected.Move.GetChangesThrough() ||
 		state.Move.GetMaxExportIndex() != expected.Move.GetMaxExportIndex() {
 		n.failf("store %d on %v is in state {%v}, expected {%v}", c.id, n, state, expected)

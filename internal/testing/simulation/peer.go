@@ -204,16 +204,17 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 		if local := n.copies[storeID]; local != nil {
 			state := local.store.state
 			report.WaitingForFile, report.CopiedBytes, report.StoredBytes =
-				local.isWaitingForFile, state.Summary.LogicalBytes, state.Summary.LogicalBytes
+				local.isWaitingForFile, state.Summary.EstimateLogicalBytes(), state.Summary.EstimateLogicalBytes()
 			report.HasFullCoverage = keyrange.IsFull(state.Coverage)
 			if local.hasApplied(1) {
-				report.ReadBackIndex = state.AppliedIndex // A simulated disk damages no table.
+				report.ReadBackIndex = local.getReadBackIndex()
 				report.State, report.WrittenBytesPerSecond = state, local.store.writtenBytes/uint64(1+n.now/time.Second)
 				report.ChangeBacklog = local.store.measureChangeBacklog(request)
 			} else if local.isOutdated() {
 				report.OutdatedState = state
 			}
 		}
+		n.fillSplitReport(n.copies[storeID], request, report)
 		respond(report, nil)
 	})
 }

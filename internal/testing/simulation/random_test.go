@@ -71,6 +71,7 @@ func drawConfig(seed uint64) config {
 		})
 	}
 	drawn.generationSize = drawElement[uint32](random, 0, 8, 100, 1000)
+	drawn.isAtVersion4 = seed%4 == 0
 	return drawn
 }
 
@@ -79,7 +80,7 @@ func drawConfig(seed uint64) config {
 func runRandomScenario(s *simulation) {
 	var loads []*workload
 	isOperating := true
-	for _, model := range s.models {
+	s.onSplit = func(model *partitionModel) {
 		load := &workload{
 			interval:              drawElement(s.random, 15*time.Millisecond, 50*time.Millisecond, 2*time.Second),
 			staleRouteProbability: 0.2, largeKeyProbability: drawElement(s.random, 0, 0.02),
@@ -95,8 +96,18 @@ func runRandomScenario(s *simulation) {
 		}
 		operate()
 	}
+	for _, model := range s.models {
+		s.onSplit(model)
+	}
+	s.onSplitSync = func(n *node) {
+		if s.drawChance(0.05) {
+			s.counts["crash at a sync of a split"]++
+			s.schedule(0, func() { n.crashProcess(true) })
+			s.schedule(s.drawDuration(time.Millisecond, time.Second), n.startProcess)
+		}
+	}
 	s.injectFaults(30 * time.Second)
-	isOperating = false
+	isOperating, s.onSplitSync = false, nil
 	// The small limits are faults too: no transfer converges unless the change index outlasts the
 	// interval between its change batches.
 	s.changeIndexLimit, s.retainedChangeIndexLimit, s.logRetention = 1000, 100_000, 1000
@@ -116,13 +127,21 @@ func runRandomScenario(s *simulation) {
 // -first-seed N -seeds 1 -print-trace shows one.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
+	runSeeds(t, *seedCount, expectedEvents, func(seed uint64) (*simulation, error) {
+		return runSimulation(drawConfig(seed), runRandomScenario)
+	})
+}
+
+// runSeeds calls runSeed for count seeds from -first-seed on. If those are enough, it requires each of events.
+func runSeeds(t *testing.T, count uint64, events []string, runSeed func(seed uint64) (*simulation, error)) {
+	count = max(count, 1)
 	var runs errgroup.Group
 	runs.SetLimit(min(runtime.GOMAXPROCS(0), 6))
 	var mutex sync.Mutex
 	counts, simulatedTime := map[string]int{}, time.Duration(0)
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		runs.Go(func() error {
-			s, err := runSimulation(drawConfig(seed), runRandomScenario)
+			s, err := runSeed(seed)
 			if err != nil {
 				t.Error(err)
 			}
@@ -136,13 +155,13 @@ func TestRandomFaults(t *testing.T) {
 		})
 	}
 	_ = runs.Wait()
-	t.Logf("%d seeds, %s of simulated time", *seedCount, simulatedTime.Round(time.Second))
+	t.Logf("%d seeds, %s of simulated time", count, simulatedTime.Round(time.Second))
 	for _, name := range listKeys(counts) {
 		t.Logf("%10d %s", counts[name], name)
 	}
-	for _, name := range expectedEvents {
-		if *seedCount >= minSeedsForCoverage && counts[name] == 0 {
-			t.Errorf("%q did not occur in %d seeds", name, *seedCount)
+	for _, name := range events {
+		if count >= minSeedsForCoverage && counts[name] == 0 {
+			t.Errorf("%q did not occur in %d seeds", name, count)
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (n *node) installSnapshot() {
 		}
 	}
 	for _, id := range listKeys(lastIndexes) {
-		local := n.getOrStartCopy(id)
+		local := n.getOrStartCopy(id, 0)
 		local.machine.SkipMissedCommands(lastIndexes[id])
 		local.scheduleStep(false)
 	}
@@ -121,7 +121,10 @@ func (n *node) applyEntry(applied *entry) {
 		}, nil)
 	}
 	if effect.IsStoreCommand {
-		n.getOrStartCopy(effect.StoreID).enqueueEntry(queued)
+		n.getOrStartCopy(effect.StoreID, 0).enqueueEntry(queued)
+	}
+	if effect.SecondStoreID != 0 {
+		n.getOrStartCopy(effect.SecondStoreID, effect.SecondStoreBaseIndex).enqueueEntry(queued)
 	}
 }
 
@@ -162,7 +165,7 @@ func (n *node) getStatus() *clusterpb.ReplicaStatus {
 	return &clusterpb.ReplicaStatus{
 		Members: n.members, DurableIndex: n.getDurableIndex(), TruncatedIndex: n.truncatedIndex,
 		LaggingStoreIds:   n.listLaggingStores(),
-		RepairingStoreIds: slices.DeleteFunc(n.listLaggingStores(), func(id uint64) bool { return n.copies[id].repair == nil }),
+		RepairingStoreIds: slices.DeleteFunc(n.listLaggingStores(), func(id uint64) bool { return !n.copies[id].isRepairing() }),
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package simulation runs the real catalog, mover, resolver, repair, transfer and store state machines over
+// Package simulation runs the real catalog, mover, resolver, repair, divider, transfer and store state machines over
 // modelled Raft groups, stores, staging areas and a modelled network.
 //
 // A run uses one goroutine and a virtual clock, and is a function of its configuration. Records have
@@ -42,6 +42,10 @@ type config struct {
 	generationSize uint32
 	// forgetsResults makes every store miss its write results, to show that the oracle notices.
 	forgetsResults bool
+	// isAtVersion4 keeps the groups at that cluster version.
+	isAtVersion4 bool
+	// splitProbability is the share of an operator's moves that are splits instead. Unless it is 0, writes allow any prefixes.
+	splitProbability float64
 	// trace, if set, receives one line for each call, commit and fault.
 	trace io.Writer
 }
@@ -96,6 +100,14 @@ type simulation struct {
 
 	// onAppend and onCommit, if set, see each command that a leader appends and a group commits.
 	onAppend, onCommit func(*group, *clusterpb.Command)
+	// onSplit, if set, sees the upper range of each split, and onSplitSync the node of each durable step of one.
+	onSplit     func(*partitionModel)
+	onSplitSync func(*node)
+	// digestScanDelay is added to each scan of a provisional store. No store in unreadStoreIDs is read back.
+	digestScanDelay time.Duration
+	unreadStoreIDs  map[uint64]bool
+	// firstAttempts maps each attempt of a write that was sent to another range to the first one.
+	firstAttempts map[*clusterpb.Write]*clusterpb.Write
 	// interceptCall, if set, may return true to take a request over; deliver then sends it on.
 	interceptCall func(to *node, request proto.Message, deliver func()) bool
 }
@@ -109,7 +121,7 @@ func runSimulation(config config, scenario func(*simulation)) (s *simulation, er
 	s = &simulation{
 		config: config, random: rand.New(rand.NewPCG(config.seed, 0)),
 		nodesByAddress: map[string]*node{}, files: map[fileID][]record{}, counts: map[string]int{},
-		fileResults: map[fileID][]storemachine.StoredResult{},
+		fileResults: map[fileID][]storemachine.StoredResult{}, firstAttempts: map[*clusterpb.Write]*clusterpb.Write{},
 	}
 	defer func() {
 		switch cause := recover().(type) {

@@ -258,6 +258,7 @@ func (n *node) listStagedFiles() (ids []stagedFileID) {
 func (n *node) collectFiles() {
 	for _, id := range listKeys(n.copies) {
 		n.copies[id].flushAppliedFiles(storemachine.UnflushedFileTimeout)
+		n.copies[id].rescanStore()
 	}
 	for id, held := range n.exports {
 		if n.now >= held.expiresAt {
@@ -286,6 +287,7 @@ func (n *node) collectFiles() {
 		for id := range n.stores {
 			if n.copies[id] == nil {
 				delete(n.stores, id)
+				delete(n.clones, id)
 			}
 		}
 	}

@@ -147,8 +147,8 @@ func (s *store) requireAccepted(err error) {
 	}
 }
 
-// applyCommand applies the log entry at index, and returns the result of a write.
-func (s *store) applyCommand(index uint64, command *clusterpb.Command) (result storemachine.WriteResult) {
+// applyCommand applies the log entry at index as store id, and returns the result of a write.
+func (s *store) applyCommand(id, index uint64, command *clusterpb.Command) (result storemachine.WriteResult) {
 	state := s.editState()
 	var err error
 	switch kind := command.Kind.(type) {
@@ -163,6 +163,11 @@ func (s *store) applyCommand(index uint64, command *clusterpb.Command) (result s
 		s.requireAccepted(storemachine.CheckNextIndex(state, index))
 		state.AppliedIndex = index
 		s.applyTransfer(kind.Ingest.Transfer)
+	case *clusterpb.Command_SplitPartition:
+		s.requireAccepted(storemachine.ApplySplit(state, id, index, kind.SplitPartition))
+		s.removeOutsideBounds()
+	case *clusterpb.Command_AdjustDigest:
+		s.requireAccepted(storemachine.ApplyAdjustDigest(state, id, index, kind.AdjustDigest))
 	default:
 		s.requireAccepted(storemachine.ApplyStateCommand(state, index, command))
 	}

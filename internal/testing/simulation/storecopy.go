@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -35,20 +36,33 @@ type storeCopy struct {
 	isBusy bool
 	// repair is nil unless the copy is under repair.
 	repair *machine
+
+	// clonedStates has the store's state at its latest clone, by the ID of the store that the clone is for.
+	clonedStates            map[uint64]*clusterpb.StoreState
+	isAwaitingLaggingParent bool
+	parentLaggingSince      time.Duration
+	// scannedIndex is the provisional index of the latest digest scan, and digestCorrection the latest result.
+	scannedIndex     uint64
+	digestCorrection *clusterpb.DigestCorrection
 }
 
-func (n *node) getOrStartCopy(id uint64) *storeCopy {
+func (n *node) getOrStartCopy(id, lastIndex uint64) *storeCopy {
 	if n.copies[id] == nil {
 		if n.stores[id] == nil {
 			n.stores[id] = n.newStore(n.group.references[id].model)
 		}
-		n.copies[id] = &storeCopy{node: n, id: id, store: n.stores[id], machine: storemachine.New(0)}
+		n.copies[id] = &storeCopy{
+			node: n, id: id, store: n.stores[id], machine: storemachine.New(lastIndex), clonedStates: map[uint64]*clusterpb.StoreState{},
+		}
 	}
 	return n.copies[id]
 }
 
 func (n *node) removeStore(id uint64) {
 	if removed := n.copies[id]; removed != nil {
+		for !removed.isDamaged && removed.cloneForSplitOffStores(math.MaxUint64) {
+			n.counts["removed store cloned"]++
+		}
 		removed.isRemoved, removed.isUsable = true, false
 		if removed.repair != nil {
 			removed.repair.stop()
@@ -56,10 +70,13 @@ func (n *node) removeStore(id uint64) {
 	}
 	delete(n.copies, id)
 	delete(n.stores, id)
+	delete(n.clones, id)
 }
 
+func (c *storeCopy) isRepairing() bool { return c.repair != nil || c.isAwaitingLaggingParent }
+
 func (c *storeCopy) isLagging() bool {
-	return c != nil && (c.repair != nil || c.isWaitingForFile || c.machine.IsDisputed())
+	return c != nil && (c.isRepairing() || c.isWaitingForFile || c.machine.IsDisputed())
 }
 
 // isOutdated reports whether the copy, which may be nil, exports to repairs although it is not usable.
@@ -120,6 +137,9 @@ func (c *storeCopy) step() {
 		return
 	}
 	defer c.node.notifyWaiters()
+	if c.stepClone() {
+		return
+	}
 	next := c.getNextStep()
 	switch next.Action {
 	case storemachine.MarkDivergent, storemachine.Repair:
@@ -134,6 +154,11 @@ func (c *storeCopy) step() {
 		if missing := c.findMissingFile(first.Command.GetIngest().GetTransfer()); missing != nil {
 			c.isUsable, c.repair, c.isWaitingForFile = true, nil, true
 			c.fetchFile(first, missing)
+			return
+		}
+		if first.Command.GetSplitPartition() != nil && c.cloneForSplitOffStores(first.Index) {
+			c.isUsable, c.repair, c.isBusy, c.isWaitingForFile = true, nil, false, false
+			c.scheduleStep(true)
 			return
 		}
 	}
@@ -171,11 +196,13 @@ func (c *storeCopy) applyEntries(step storemachine.Step) {
 	var results []storemachine.WriteResult
 	for _, entry := range step.Entries {
 		c.store.retainsChanges = entry.RetainChanges
-		results = append(results, c.store.applyCommand(entry.Index, entry.Command))
+		results = append(results, c.store.applyCommand(c.id, entry.Index, entry.Command))
 		c.checkAppliedState()
 	}
 	if first := step.Entries[0]; step.Action == storemachine.ApplyWrites {
 		c.machine.CompleteWrites(step.Entries, results)
+	} else if first.Command.GetSplitPartition() != nil {
+		c.node.recordSplitSync("store narrowed")
 	} else if ingest := first.Command.GetIngest(); ingest != nil {
 		timeout := storemachine.UnflushedFileTimeout
 		if c.machine.RecordIngest(first.Index, ingest, c.node.getTime()) {
@@ -266,6 +293,7 @@ func (c *storeCopy) startRepair() {
 		n, c.id, c.store.state.AppliedIndex, c.machine.GetRequiredIndex())
 	c.isUsable, c.isWaitingForFile = false, false
 	c.machine.StartRepair()
+	c.scannedIndex, c.digestCorrection = 0, nil
 	calls, peers := transfer.NewCalls(n.getTime()), n.getPeers()
 	running := repair.New(calls, repair.Config{Address: n.getPeerAddress(), StoreID: c.id})
 	c.repair = n.startMachine("repair", calls, func() bool {
@@ -276,7 +304,7 @@ func (c *storeCopy) startRepair() {
 		if !c.isDamaged {
 			local.State = c.store.state
 		}
-		if running.Step(local) {
+		if n.clones[c.id] != nil || running.Step(local) {
 			n.runAfter(0, c.step)
 			return true
 		}
@@ -312,6 +340,9 @@ func (c *storeCopy) applyRepair(request *clusterpb.ApplyRepairRequest) (proto.Me
 		c.checkRecords()
 	case *clusterpb.ApplyRepairRequest_Transfer:
 		c.beginRepair()
+		if err := c.narrowForRepair(request.SplitState); err != nil {
+			return nil, err
+		}
 		if c.findMissingFile(kind.Transfer) != nil {
 			return nil, errFileDamaged
 		}
