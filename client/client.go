@@ -61,6 +61,7 @@ type Client struct {
 type settings struct {
 	disableRetries       bool
 	disableRelays        bool
+	followerReadPercent  *uint32 // nil if the leader decides
 	connectionCount      int
 	retryTimeout         time.Duration
 	unreachableTimeout   time.Duration

@@ -60,6 +60,7 @@ type node struct {
 	directProber, relayProber prober
 	// roundTrip estimates the time.Duration of a health check; 0 before the first.
 	roundTrip atomic.Int64
+	reads     replicaReads
 }
 
 type connection struct {

@@ -24,6 +24,7 @@ type partitionEntry struct {
 	route atomic.Pointer[partitionRoute] // nil if unknown
 
 	writePosition writePosition
+	followerHint  followerHint
 	throttle      atomic.Pointer[throttle] // nil unless a node has lately refused a call as overloaded
 
 	lookup atomic.Pointer[lookup] // the running or latest lookup

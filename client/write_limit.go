@@ -25,7 +25,7 @@ func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *nod
 		return refusal, false
 	}
 	if !c.isWrite() {
-		result = c.attempt(ctx, owner, target)
+		result = c.attemptRead(ctx, owner, target)
 		c.updateThrottle(target, result)
 		return result, false
 	}

@@ -178,7 +178,9 @@ type ReplicaStatus struct {
 	// Only in the last request of a replica that is shutting down: the token that the receiver is to hold.
 	OfferedToken *ShutdownToken `protobuf:"bytes,421,opt,name=offered_token,json=offeredToken,proto3" json:"offered_token,omitempty"`
 	// Only in an answer: the caller's token, if the sender holds one.
-	HeldToken     *HeldToken `protobuf:"bytes,422,opt,name=held_token,json=heldToken,proto3" json:"held_token,omitempty"`
+	HeldToken *HeldToken `protobuf:"bytes,422,opt,name=held_token,json=heldToken,proto3" json:"held_token,omitempty"`
+	// Only in the answer of ExchangeStatus.
+	FollowerReads *FollowerReadReport `protobuf:"bytes,400,opt,name=follower_reads,json=followerReads,proto3" json:"follower_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *ReplicaStatus) GetOfferedToken() *ShutdownToken {
 func (x *ReplicaStatus) GetHeldToken() *HeldToken {
 	if x != nil {
 		return x.HeldToken
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetFollowerReads() *FollowerReadReport {
+	if x != nil {
+		return x.FollowerReads
 	}
 	return nil
 }
@@ -2797,9 +2806,9 @@ var File_clusterpb_peer_proto protoreflect.FileDescriptor
 
 const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\x1a\x1eclusterpb/shutdown_token.proto\"'\n" +
+	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1eclusterpb/follower_reads.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\x1a\x1eclusterpb/shutdown_token.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\x84\r\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xd6\r\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2838,7 +2847,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10spender_start_id\x18\xa4\x03 \x01(\x04R\x0espenderStartId\x12I\n" +
 	"\roffered_token\x18\xa5\x03 \x01(\v2#.bulkmover.cluster.v1.ShutdownTokenR\fofferedToken\x12?\n" +
 	"\n" +
-	"held_token\x18\xa6\x03 \x01(\v2\x1f.bulkmover.cluster.v1.HeldTokenR\theldToken\x1an\n" +
+	"held_token\x18\xa6\x03 \x01(\v2\x1f.bulkmover.cluster.v1.HeldTokenR\theldToken\x12P\n" +
+	"\x0efollower_reads\x18\x90\x03 \x01(\v2(.bulkmover.cluster.v1.FollowerReadReportR\rfollowerReads\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xc0\x02\n" +
@@ -3097,22 +3107,23 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*LogPosition)(nil),               // 37: bulkmover.cluster.v1.LogPosition
 	(*ShutdownToken)(nil),             // 38: bulkmover.cluster.v1.ShutdownToken
 	(*HeldToken)(nil),                 // 39: bulkmover.cluster.v1.HeldToken
-	(*LogState)(nil),                  // 40: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),              // 41: bulkmover.cluster.v1.GroupAddress
-	(*GroupProgress)(nil),             // 42: bulkmover.cluster.v1.GroupProgress
-	(*OutgoingMove)(nil),              // 43: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),    // 44: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                   // 45: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),           // 46: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),               // 47: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                // 48: bulkmover.cluster.v1.StoreState
-	(*DigestCorrection)(nil),          // 49: bulkmover.cluster.v1.DigestCorrection
-	(*KeyRange)(nil),                  // 50: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 51: bulkmover.cluster.v1.Transfer
-	(*messagepb.Mutation)(nil),        // 52: bulkmover.v1.Mutation
-	(*File)(nil),                      // 53: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 54: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 55: bulkmover.cluster.v1.SnapshotBound
+	(*FollowerReadReport)(nil),        // 40: bulkmover.cluster.v1.FollowerReadReport
+	(*LogState)(nil),                  // 41: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),              // 42: bulkmover.cluster.v1.GroupAddress
+	(*GroupProgress)(nil),             // 43: bulkmover.cluster.v1.GroupProgress
+	(*OutgoingMove)(nil),              // 44: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 45: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 46: bulkmover.cluster.v1.Summary
+	(*PartitionRecord)(nil),           // 47: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 48: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 49: bulkmover.cluster.v1.StoreState
+	(*DigestCorrection)(nil),          // 50: bulkmover.cluster.v1.DigestCorrection
+	(*KeyRange)(nil),                  // 51: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 52: bulkmover.cluster.v1.Transfer
+	(*messagepb.Mutation)(nil),        // 53: bulkmover.v1.Mutation
+	(*File)(nil),                      // 54: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 55: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 56: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	34, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
@@ -3125,56 +3136,57 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	37, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
 	38, // 8: bulkmover.cluster.v1.ReplicaStatus.offered_token:type_name -> bulkmover.cluster.v1.ShutdownToken
 	39, // 9: bulkmover.cluster.v1.ReplicaStatus.held_token:type_name -> bulkmover.cluster.v1.HeldToken
-	34, // 10: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	31, // 11: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	34, // 12: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	40, // 13: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	7,  // 14: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
-	5,  // 15: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
-	38, // 16: bulkmover.cluster.v1.ReplicaMetadata.shutdown_token:type_name -> bulkmover.cluster.v1.ShutdownToken
-	6,  // 17: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
-	37, // 18: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
-	32, // 19: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
-	41, // 20: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	41, // 21: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
-	42, // 22: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
-	43, // 23: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	44, // 24: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	45, // 25: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	45, // 26: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	34, // 27: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	46, // 28: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	47, // 29: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	48, // 30: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	19, // 31: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	45, // 32: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
-	48, // 33: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 34: bulkmover.cluster.v1.StoreReport.digest_correction:type_name -> bulkmover.cluster.v1.DigestCorrection
-	50, // 35: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	50, // 36: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	50, // 37: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	33, // 38: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 39: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	51, // 40: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	48, // 41: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	52, // 42: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	53, // 43: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	53, // 44: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	25, // 45: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 46: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	25, // 47: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	23, // 48: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	51, // 49: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	48, // 50: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	48, // 51: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
-	54, // 52: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	54, // 53: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	55, // 54: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	40, // 10: bulkmover.cluster.v1.ReplicaStatus.follower_reads:type_name -> bulkmover.cluster.v1.FollowerReadReport
+	34, // 11: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	31, // 12: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	34, // 13: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	41, // 14: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	7,  // 15: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
+	5,  // 16: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
+	38, // 17: bulkmover.cluster.v1.ReplicaMetadata.shutdown_token:type_name -> bulkmover.cluster.v1.ShutdownToken
+	6,  // 18: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
+	37, // 19: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
+	32, // 20: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	42, // 21: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	42, // 22: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
+	43, // 23: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	44, // 24: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	45, // 25: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	46, // 26: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	46, // 27: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	34, // 28: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	47, // 29: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	48, // 30: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	49, // 31: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	19, // 32: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	46, // 33: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
+	49, // 34: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
+	50, // 35: bulkmover.cluster.v1.StoreReport.digest_correction:type_name -> bulkmover.cluster.v1.DigestCorrection
+	51, // 36: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	51, // 37: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	51, // 38: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	33, // 39: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 40: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	52, // 41: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	49, // 42: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	53, // 43: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	54, // 44: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	54, // 45: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	25, // 46: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 47: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	25, // 48: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	23, // 49: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	52, // 50: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	49, // 51: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	49, // 52: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
+	55, // 53: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	55, // 54: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	56, // 55: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -3183,6 +3195,7 @@ func file_clusterpb_peer_proto_init() {
 		return
 	}
 	file_clusterpb_catalog_proto_init()
+	file_clusterpb_follower_reads_proto_init()
 	file_clusterpb_leadership_proto_init()
 	file_clusterpb_split_proto_init()
 	file_clusterpb_store_proto_init()

@@ -441,11 +441,13 @@ func (x *GetWritePositionResponse) GetWritePosition() uint64 {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// When set, a follower that is current serves the read instead of redirecting it. It is still linearizable.
+	AllowsFollower bool `protobuf:"varint,400,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -492,12 +494,21 @@ func (x *GetRequest) GetKey() []byte {
 	return nil
 }
 
+func (x *GetRequest) GetAllowsFollower() bool {
+	if x != nil {
+		return x.AllowsFollower
+	}
+	return false
+}
+
 type GetResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Not 0 while the partition keeps this leader busy: the part of its reads that callers should send to followers.
+	FollowerReadPercent uint32 `protobuf:"varint,400,opt,name=follower_read_percent,json=followerReadPercent,proto3" json:"follower_read_percent,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
@@ -544,12 +555,21 @@ func (x *GetResponse) GetValue() []byte {
 	return nil
 }
 
+func (x *GetResponse) GetFollowerReadPercent() uint32 {
+	if x != nil {
+		return x.FollowerReadPercent
+	}
+	return 0
+}
+
 type MultiGetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Keys      [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// As in GetRequest.
+	AllowsFollower bool `protobuf:"varint,400,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MultiGetRequest) Reset() {
@@ -596,12 +616,21 @@ func (x *MultiGetRequest) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *MultiGetRequest) GetAllowsFollower() bool {
+	if x != nil {
+		return x.AllowsFollower
+	}
+	return false
+}
+
 type MultiGetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One result per requested key, in request order, from one snapshot.
-	Results       []*GetResponse `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Results []*GetResponse `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// As in GetResponse.
+	FollowerReadPercent uint32 `protobuf:"varint,400,opt,name=follower_read_percent,json=followerReadPercent,proto3" json:"follower_read_percent,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MultiGetResponse) Reset() {
@@ -639,6 +668,13 @@ func (x *MultiGetResponse) GetResults() []*GetResponse {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *MultiGetResponse) GetFollowerReadPercent() uint32 {
+	if x != nil {
+		return x.FollowerReadPercent
+	}
+	return 0
 }
 
 type PutRequest struct {
@@ -1386,9 +1422,11 @@ type ScanRequest struct {
 	EndKey   []byte `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	Prefix   []byte `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The most records to return; 0 leaves only the server's byte limit for a page.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// As in GetRequest.
+	AllowsFollower bool `protobuf:"varint,400,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -1456,14 +1494,23 @@ func (x *ScanRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ScanRequest) GetAllowsFollower() bool {
+	if x != nil {
+		return x.AllowsFollower
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// The start_key of the next page; empty after the last page.
-	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// As in GetResponse.
+	FollowerReadPercent uint32 `protobuf:"varint,400,opt,name=follower_read_percent,json=followerReadPercent,proto3" json:"follower_read_percent,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
@@ -1513,6 +1560,13 @@ func (x *ScanResponse) GetNextKey() []byte {
 func (x *ScanResponse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *ScanResponse) GetFollowerReadPercent() uint32 {
+	if x != nil {
+		return x.FollowerReadPercent
 	}
 	return 0
 }
@@ -2266,19 +2320,23 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x17GetWritePositionRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"A\n" +
 	"\x18GetWritePositionResponse\x12%\n" +
-	"\x0ewrite_position\x18\x01 \x01(\x04R\rwritePosition\"<\n" +
+	"\x0ewrite_position\x18\x01 \x01(\x04R\rwritePosition\"f\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"9\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
+	"\x0fallows_follower\x18\x90\x03 \x01(\bR\x0eallowsFollower\"n\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"C\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x123\n" +
+	"\x15follower_read_percent\x18\x90\x03 \x01(\rR\x13followerReadPercent\"m\n" +
 	"\x0fMultiGetRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"G\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12(\n" +
+	"\x0fallows_follower\x18\x90\x03 \x01(\bR\x0eallowsFollower\"|\n" +
 	"\x10MultiGetResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.bulkmover.v1.GetResponseR\aresults\"\x84\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.bulkmover.v1.GetResponseR\aresults\x123\n" +
+	"\x15follower_read_percent\x18\x90\x03 \x01(\rR\x13followerReadPercent\"\x84\x01\n" +
 	"\n" +
 	"PutRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
@@ -2333,17 +2391,19 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x16CompareAndSwapResponse\x12\x18\n" +
 	"\aswapped\x18\x01 \x01(\bR\aswapped\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"\x8f\x01\n" +
+	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"\xb9\x01\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"s\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12(\n" +
+	"\x0fallows_follower\x18\x90\x03 \x01(\bR\x0eallowsFollower\"\xa8\x01\n" +
 	"\fScanResponse\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.bulkmover.v1.RecordR\arecords\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"q\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x123\n" +
+	"\x15follower_read_percent\x18\x90\x03 \x01(\rR\x13followerReadPercent\"q\n" +
 	"\x13OpenSnapshotRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12!\n" +

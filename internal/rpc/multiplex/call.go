@@ -48,6 +48,16 @@ func (c *Call) WaitForAnswer(ctx context.Context, timeout time.Duration) bool {
 	return false
 }
 
+// HasEnded reports whether Wait would return at once.
+func (c *Call) HasEnded() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // Wait ends the call with its result, or when ctx ends. After ErrRequiresUnary the call had no effect.
 // Any other error is a status, which has a Refusal detail only if the node refused this call.
 func (c *Call) Wait(ctx context.Context, response proto.Message) error {

@@ -103,13 +103,18 @@ func (c *Client) Start(ctx context.Context, method Method, request proto.Message
 	return call, nil
 }
 
-// openStream starts opening a stream, unless that is in progress. It returns nil if the call must be unary.
+// Open starts opening a stream, unless one is open or being opened.
+func (c *Client) Open() {
+	if attempt := (&openAttempt{done: make(chan struct{})}); c.opening.CompareAndSwap(nil, attempt) {
+		go c.runStream(attempt)
+	}
+}
+
+// openStream calls Open. It returns nil if the call must be unary.
 func (c *Client) openStream(ctx context.Context) *clientStream {
 	attempt := c.opening.Load()
 	if attempt == nil {
-		if attempt = (&openAttempt{done: make(chan struct{})}); c.opening.CompareAndSwap(nil, attempt) {
-			go c.runStream(attempt)
-		}
+		c.Open()
 		return nil
 	}
 	callCount := attempt.callCount.Add(1)

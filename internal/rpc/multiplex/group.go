@@ -96,7 +96,7 @@ func (s *Server) runTask(next task) {
 
 func (s *Server) runReads(reads task) {
 	if s.handler.PrepareReads != nil {
-		reads.ctx = s.handler.PrepareReads(reads.ctx)
+		reads.ctx = s.handler.PrepareReads(reads.ctx, reads.calls[0].message.Request)
 	}
 	shared := &sharedReads{server: s, task: reads}
 	// The timer starts only once handleTimeout can read the field.

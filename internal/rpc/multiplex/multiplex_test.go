@@ -270,7 +270,7 @@ func TestReadsOfOneMessageSharePreparationButNotDelay(t *testing.T) {
 	type preparedKey struct{}
 	var prepareCount atomic.Int64
 	server := NewServer(Handler{
-		PrepareReads: func(ctx context.Context) context.Context {
+		PrepareReads: func(ctx context.Context, _ []byte) context.Context {
 			return context.WithValue(ctx, preparedKey{}, prepareCount.Add(1))
 		},
 		Serve: func(ctx context.Context, _ Method, request []byte) (proto.Message, error) {

@@ -27,7 +27,7 @@ type Handler struct {
 	// Serve returns ErrRequiresUnary for a method that it does not know, and in place of records over MaxPayloadBytes.
 	Serve func(ctx context.Context, method Method, request []byte) (proto.Message, error)
 	// PrepareReads, if set, does the waiting that several reads can share, and returns the context to serve them with.
-	PrepareReads func(ctx context.Context) context.Context
+	PrepareReads func(ctx context.Context, firstRequest []byte) context.Context
 	// Shares, if set, can delay or refuse a call before it is decoded and gets a worker.
 	Shares *fairshare.Scheduler
 	// IsCPUBound, if set, reports that reads are waiting for a CPU, so that more workers would not end them sooner.

@@ -32,7 +32,7 @@ const (
 // observation describes one partition at the end of an interval.
 type observation struct {
 	isInteractive, isHeavy, isLimited, isDraining bool
-	usage                                         float64
+	usage, readUsage                              float64
 	// baselineSeconds is the lowest baseline of its kinds of calls, or 0 if it has none.
 	baselineSeconds float64
 	// samples and slowSamples are decaying counts of its successful calls. newSlowSamples counts only this interval.

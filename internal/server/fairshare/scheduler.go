@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
@@ -30,6 +31,9 @@ type Scheduler struct {
 	lightCount atomic.Int64
 	// windows holds the controller's latest decision.
 	windows atomic.Pointer[windows]
+	// hasFollowerReads is true if any share has a followerPercent. leaderReport is nil unless the node is a follower.
+	hasFollowerReads atomic.Bool
+	leaderReport     atomic.Pointer[clusterpb.FollowerReadReport]
 
 	// updateMutex serializes update, guards controller, and precedes the mutex of a share. updatedAt is nil before the first call.
 	updateMutex sync.Mutex
@@ -175,7 +179,7 @@ func (s *Scheduler) hasLightNeighbor(own *share) bool {
 	if own != nil && own.isLight.Load() {
 		count--
 	}
-	return count > 0
+	return count > 0 || s.hasLightNeighborAtLeader(own)
 }
 
 // Status describes one partition.
@@ -242,7 +246,7 @@ func (s *Scheduler) update(now time.Time) {
 	elapsed := now.Sub(*previous)
 	var shares []*share
 	var observations []observation
-	maxUsage := 0.0
+	maxUsage, startedCost := 0.0, time.Duration(0)
 	for name, value := range s.shares.Range {
 		found := value.(*share)
 		found.collectWriteTimes(now)
@@ -250,7 +254,7 @@ func (s *Scheduler) update(now time.Time) {
 		// An idle partition is measured until its normal usage is 0.
 		if idleTime := now.Sub(found.calledAt); idleTime <= (periodCount+1)*periodDuration || found.needsMeasurement() {
 			shares, observations = append(shares, found), append(observations, found.endInterval(now, elapsed))
-			maxUsage = max(maxUsage, observations[len(observations)-1].usage)
+			maxUsage, startedCost = max(maxUsage, observations[len(observations)-1].usage), startedCost+found.startedCost
 		} else if idleTime > shareIdleTimeout {
 			s.shares.Delete(name)
 		}
@@ -258,11 +262,16 @@ func (s *Scheduler) update(now time.Time) {
 	}
 	decided := s.controller.decideWindows(observations, elapsed)
 	s.windows.Store(&decided.windows)
+	isNodeBusy, hasFollowerReads := startedCost > busyWindowCount*decided.windows.ordinary, false
 	for index, found := range shares {
 		found.mutex.Lock()
+		found.exactFollowerPercent = observations[index].computeFollowerPercent(found.exactFollowerPercent, maxUsage, isNodeBusy, elapsed)
+		found.followerPercent.Store(uint32(found.exactFollowerPercent))
+		hasFollowerReads = hasFollowerReads || found.exactFollowerPercent > 0
 		found.updateLightness(now, observations[index].isLight(maxUsage))
 		found.weight = observations[index].computeWeight(found.weight, decided.meanUsage, elapsed)
 		found.updateBaselines(elapsed, decided.load)
 		found.mutex.Unlock()
 	}
+	s.hasFollowerReads.Store(hasFollowerReads)
 }

@@ -40,6 +40,8 @@ type share struct {
 	name      string
 	// isLight is written under mutex. It is true for activeDuration after lightAt.
 	isLight atomic.Bool
+	// followerPercent is exactFollowerPercent, rounded down.
+	followerPercent atomic.Uint32
 
 	// mutex guards the rest.
 	mutex  sync.Mutex
@@ -63,7 +65,8 @@ type share struct {
 	// Of periodElapsed, the partition was heavy for periodHeavy.
 	periodElapsed, periodHeavy time.Duration
 
-	refusalCount uint64
+	exactFollowerPercent float64
+	refusalCount         uint64
 }
 
 // storeUsage belongs to one range of a partition.
@@ -155,7 +158,9 @@ func (s *share) collectWriteTimes(now time.Time) {
 }
 
 // needsMeasurement reports whether the share has state that only further intervals end.
-func (s *share) needsMeasurement() bool { return s.startedCost > 0 || s.isHeavy || s.isLight.Load() }
+func (s *share) needsMeasurement() bool {
+	return s.startedCost > 0 || s.isHeavy || s.isLight.Load() || s.exactFollowerPercent > 0
+}
 
 // computeDecay returns the weight that an average with timeConstant keeps after elapsed.
 func computeDecay(elapsed, timeConstant time.Duration) float64 {
@@ -190,6 +195,9 @@ func (s *share) endInterval(now time.Time, elapsed time.Duration) observation {
 		state.finishedUnits, state.sampleCount, state.slowCount, state.workTime = 0, 0, 0, 0
 
 		result.usage += state.unitRate * s.getUnitCost(kind).Seconds()
+		if kind != KindWrite {
+			result.readUsage = result.usage
+		}
 		s.normalUsage += state.baseline.unitRates.median * s.getUnitCost(kind).Seconds()
 		result.samples[kind], result.slowSamples[kind] = state.samples, state.slowSamples
 		if p99s := &state.baseline.p99s; p99s.count > 0 && (result.baselineSeconds == 0 || p99s.median < result.baselineSeconds) {

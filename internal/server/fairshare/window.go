@@ -58,7 +58,7 @@ func (r releasedCalls) startCalls() {
 func getFlowKind(flowIndex int) Kind { return min(Kind(flowIndex), KindWrite) }
 
 func (s *share) getWindow() time.Duration {
-	current := s.scheduler.windows.Load()
+	current := s.scheduler.getWindows()
 	if s.isHeavy {
 		return time.Duration(float64(current.heavy) * s.weight)
 	}

@@ -58,10 +58,10 @@ func (s kvServer) recordRequest(name string, kind fairshare.Kind, startedAt time
 
 // readStore is a linearizable read. It refuses key, unless that is nil, if it is outside the range's bounds.
 func (s kvServer) readStore(
-	ctx context.Context, name string, key []byte, kind fairshare.Kind, read func(*partition.Store) (requestWork, error),
+	ctx context.Context, request readRequest, key []byte, kind fairshare.Kind, read func(*partition.Store) (requestWork, error),
 ) error {
-	start, work := getReadStart(ctx), requestWork{}
-	owned, err := s.replica.ReadOwned(ctx, name, start.readIndex, func(store *partition.Store) (err error) {
+	name, start, work := request.GetPartition(), getReadStart(ctx), requestWork{}
+	owned, err := s.replica.ReadOwned(ctx, name, start.readIndex, request.GetAllowsFollower(), func(store *partition.Store) (err error) {
 		work, err = read(store)
 		return err
 	})
@@ -75,9 +75,9 @@ func (s kvServer) readStore(
 // viewReader returns the number of bytes that it found in view. A long one calls yield periodically.
 type viewReader func(view *partition.View, yield func()) (int, error)
 
-func (s kvServer) readView(ctx context.Context, name string, read viewReader) error {
-	return s.readStore(ctx, name, nil, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
-		return s.readWithinLimits(ctx, name, store.NewView, read)
+func (s kvServer) readView(ctx context.Context, request readRequest, read viewReader) error {
+	return s.readStore(ctx, request, nil, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
+		return s.readWithinLimits(ctx, request.GetPartition(), store.NewView, read)
 	})
 }
 
@@ -106,9 +106,9 @@ func (s kvServer) readWithinLimits(
 }
 
 func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
-	response := &bulkmoverpb.GetResponse{}
+	response := &bulkmoverpb.GetResponse{FollowerReadPercent: s.getFollowerReadPercent(request.Partition)}
 	s.keySampler.RecordKey(request.Partition, request.Key)
-	return response, s.readStore(ctx, request.Partition, request.Key, fairshare.KindGet, func(store *partition.Store) (requestWork, error) {
+	return response, s.readStore(ctx, request, request.Key, fairshare.KindGet, func(store *partition.Store) (requestWork, error) {
 		slot, err := acquireSlot(ctx, s.readSlots, request.Partition)
 		if err != nil {
 			return requestWork{}, err
@@ -127,9 +127,9 @@ func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bu
 func (s kvServer) MultiGet(
 	ctx context.Context, request *bulkmoverpb.MultiGetRequest,
 ) (*bulkmoverpb.MultiGetResponse, error) {
-	response := &bulkmoverpb.MultiGetResponse{}
+	response := &bulkmoverpb.MultiGetResponse{FollowerReadPercent: s.getFollowerReadPercent(request.Partition)}
 	s.keySampler.RecordRequest(request.Partition, len(request.Keys), func(index int) []byte { return request.Keys[index] })
-	return response, s.readView(ctx, request.Partition, func(view *partition.View, yield func()) (byteCount int, _ error) {
+	return response, s.readView(ctx, request, func(view *partition.View, yield func()) (byteCount int, _ error) {
 		for index, key := range request.Keys {
 			if (index+1)%multiGetStepCount == 0 {
 				yield()
@@ -158,8 +158,8 @@ func (s kvServer) MultiGet(
 }
 
 func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
-	response := &bulkmoverpb.ScanResponse{}
-	return response, s.readView(ctx, request.Partition, func(view *partition.View, yield func()) (int, error) {
+	response := &bulkmoverpb.ScanResponse{FollowerReadPercent: s.getFollowerReadPercent(request.Partition)}
+	return response, s.readView(ctx, request, func(view *partition.View, yield func()) (int, error) {
 		byteCount, err := readPage(ctx, view, request, response, yield)
 		startKey, _ := getScanBounds(request)
 		s.keySampler.RecordKey(request.Partition, startKey)

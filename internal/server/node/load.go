@@ -4,9 +4,11 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/cputime"
 	"github.com/porchester-graph/bulkmover/internal/base/histogram"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -46,6 +48,8 @@ func (c *requestCounts) computeLoad(duration time.Duration) *bulkmoverpb.Load {
 type loadTracker struct {
 	// coreCount is the number of cores that the node may use. tuneCores later varies GOMAXPROCS below it.
 	coreCount int
+	// followerReports has the reads that a leader's followers serve, which count in its loads.
+	followerReports atomic.Pointer[map[uint64]*clusterpb.FollowerReadReport]
 
 	mutex sync.Mutex
 	// current has the partitions that were served in this interval, so only ones that exist.
@@ -111,6 +115,9 @@ func (t *loadTracker) endInterval(duration, cpuTime time.Duration, workTimes map
 	total.UsedCores = float64(cpuTime) / float64(duration)
 	for name, load := range partitions {
 		load.UsedCores = total.UsedCores * float64(workTimes[name]) / float64(max(totalWorkTime, 1))
+	}
+	if reports := t.followerReports.Load(); reports != nil {
+		total, partitions = addFollowerLoads(total, partitions, *reports)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -37,10 +37,10 @@ type readStart struct {
 type readStartKey struct{}
 
 // prepareReads confirms the leadership once for several reads. That wait counts in the latency of each.
-func (s kvServer) prepareReads(ctx context.Context) context.Context {
+func (s kvServer) prepareReads(ctx context.Context, firstRequest []byte) context.Context {
 	start := readStart{startedAt: time.Now()}
-	if s.replica.GetLeadership().IsLeader {
-		// After a failure, each read tries by itself and returns its own error.
+	// A follower that is asked to redirect must do so at once. After a failure, each read returns its own error.
+	if s.replica.GetLeadership().IsLeader || allowsFollower(firstRequest) {
 		if readIndex, err := s.replica.FetchReadIndex(ctx); err == nil {
 			start.readIndex, start.confirmedAt = readIndex, time.Now()
 		}

@@ -23,7 +23,11 @@ type peerServer struct {
 func (s peerServer) ExchangeStatus(
 	_ context.Context, other *clusterpb.ReplicaStatus,
 ) (*clusterpb.ReplicaStatus, error) {
-	return s.replica.ExchangeStatus(other)
+	status, err := s.replica.ExchangeStatus(other)
+	if err == nil {
+		status.FollowerReads = s.getFollowerReadReport()
+	}
+	return status, err
 }
 
 func (s peerServer) Join(ctx context.Context, request *clusterpb.JoinRequest) (*bulkmoverpb.Empty, error) {

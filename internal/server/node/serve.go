@@ -98,6 +98,7 @@ func (n *node) serve(
 	background.Go(func() { n.budget.Run(ctx) })
 	background.Go(func() { n.storePacingHints(ctx) })
 	background.Go(func() { n.load.run(ctx, n.shares) })
+	background.Go(func() { n.observeFollowerReads(ctx) })
 	background.Go(func() { n.storeActiveVersion(ctx) })
 	background.Go(func() { n.runSnapshotLimits(ctx) })
 	background.Go(func() { n.warnOfChangedAddress(ctx) })

@@ -31,7 +31,7 @@ func (s kvServer) OpenSnapshot(
 			lease.Snapshot.Close()
 		}
 	}()
-	err = s.readStore(ctx, request.Partition, nil, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
+	err = s.readStore(ctx, &bulkmoverpb.ScanRequest{Partition: request.Partition}, nil, fairshare.KindScan, func(store *partition.Store) (requestWork, error) {
 		slot, err := acquireSlot(ctx, s.readSlots, request.Partition)
 		if err != nil {
 			return requestWork{}, err

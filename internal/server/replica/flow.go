@@ -26,6 +26,8 @@ type flowControl struct {
 	// reported as finished, raft answers each acknowledgement of an older append with another.
 	snapshotSentAt map[uint64]time.Time
 	readHeartbeats readHeartbeats
+	// readIndexResponses holds those of answerReadIndex until raft has emitted the appends with their commit index.
+	readIndexResponses []*raftpb.Message
 }
 
 func newFlowControl() flowControl {
@@ -52,6 +54,12 @@ func (l *loop) sendOrDefer(message *raftpb.Message) {
 			l.flow.readHeartbeats.holdMessage(message)
 			return
 		}
+	case raftpb.MsgReadIndexResp:
+		// The follower's reads wait for the commit index.
+		if deferred := l.flow.emptyAppends[message.GetTo()]; deferred != nil {
+			delete(l.flow.emptyAppends, message.GetTo())
+			l.sendMessage(deferred)
+		}
 	case raftpb.MsgSnap:
 		l.flow.snapshotSentAt[message.GetTo()] = time.Now()
 	}
@@ -65,11 +73,24 @@ func (l *loop) sendEmptyAppends() {
 	clear(l.flow.emptyAppends)
 }
 
+func (l *loop) sendReadIndexResponses() {
+	for _, response := range l.flow.readIndexResponses {
+		l.sendOrDefer(response)
+	}
+	l.flow.readIndexResponses = nil
+}
+
 // stepOrDefer passes a peer's message to raft.
 func (l *loop) stepOrDefer(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeatResp && l.hasUnansweredProbe(message.GetFrom()) {
 		l.flow.heartbeatResponses[message.GetFrom()] = message
 		return
+	}
+	if message.GetType() == raftpb.MsgReadIndex {
+		if response := l.answerReadIndex(message); response != nil {
+			l.flow.readIndexResponses = append(l.flow.readIndexResponses, response)
+			return
+		}
 	}
 	// Step fails only for a message that is out of date, such as one from a removed replica.
 	_ = l.raw.Step(message)

@@ -101,6 +101,7 @@ func (l *loop) run(ctx context.Context) (err error) {
 			}
 			l.startReadBatch()
 		}
+		l.sendReadIndexResponses()
 		isTickDue := false
 		select {
 		case <-ctx.Done():

@@ -103,13 +103,19 @@ func (r *Replica) FetchReadIndex(ctx context.Context) (uint64, error) {
 // to the store or one view, and the caller must discard that unless Read returns nil. readIndex is 0, or the result
 // of a FetchReadIndex that began after this read did, so that reads can share one.
 func (r *Replica) Read(ctx context.Context, name string, readIndex uint64, read func(*partition.Store) error) error {
-	_, err := r.ReadOwned(ctx, name, readIndex, read)
+	_, err := r.ReadOwned(ctx, name, readIndex, false, read)
 	return err
 }
 
-// ReadOwned is Read, and returns the ownership that held throughout.
-func (r *Replica) ReadOwned(ctx context.Context, name string, readIndex uint64, read func(*partition.Store) error) (catalog.Ownership, error) {
-	owned, err := r.admitRequest(r.GetLeadership(), name, (*catalog.Catalog).ResolveRead)
+// ReadOwned is Read, and returns the ownership that held throughout. With allowsFollower, a follower serves it too.
+func (r *Replica) ReadOwned(
+	ctx context.Context, name string, readIndex uint64, allowsFollower bool, read func(*partition.Store) error,
+) (owned catalog.Ownership, err error) {
+	if leader := r.GetLeadership(); allowsFollower && !leader.IsLeader {
+		err = r.admitFollowerRead(leader, name)
+	} else {
+		owned, err = r.admitRequest(leader, name, (*catalog.Catalog).ResolveRead)
+	}
 	if err == nil && readIndex == 0 {
 		readIndex, err = r.FetchReadIndex(ctx)
 	}

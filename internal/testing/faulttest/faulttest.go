@@ -99,6 +99,9 @@ type run struct {
 	counts map[string]map[string]int
 }
 
+// followerReadPercent puts reads at followers into every check of the load.
+const followerReadPercent = 50
+
 // Run returns an error for the first violation. The report is valid also then.
 func Run(ctx context.Context, config Config) (Report, error) {
 	startedAt := time.Now()
@@ -133,7 +136,7 @@ func (r *run) runWithCluster() (err error) {
 	}
 	defer r.operator.Close()
 	if r.loadClient, err = client.New(r.cluster.GetEndpoints(), client.WithConnections(1),
-		client.WithoutRetries()); err != nil {
+		client.WithoutRetries(), client.WithFollowerReads(followerReadPercent)); err != nil {
 		return err
 	}
 	defer r.loadClient.Close()
