@@ -63,6 +63,7 @@ type GroupStatus = messagepb.GroupStatus
 type GroupInventory = messagepb.GroupInventory
 type GroupRegistry = messagepb.GroupRegistry
 type NodeStatus = messagepb.NodeStatus
+type WaitingLog = messagepb.WaitingLog
 type ProcessUsage = messagepb.ProcessUsage
 type ScrubStatus = messagepb.ScrubStatus
 type Load = messagepb.Load

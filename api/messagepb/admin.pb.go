@@ -137,7 +137,7 @@ func (x UpdateRestoreRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UpdateRestoreRequest_Action.Descriptor instead.
 func (UpdateRestoreRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{43, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type Empty struct {
@@ -1108,7 +1108,9 @@ type NodeStatus struct {
 	// The version of the node's binary.
 	Version string `protobuf:"bytes,41,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent if the node's system has no /proc.
-	Usage         *ProcessUsage `protobuf:"bytes,160,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage *ProcessUsage `protobuf:"bytes,160,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Present until the node takes part in its group, and while it has a fence_reason.
+	WaitingLog    *WaitingLog `protobuf:"bytes,420,opt,name=waiting_log,json=waitingLog,proto3" json:"waiting_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1369,85 @@ func (x *NodeStatus) GetUsage() *ProcessUsage {
 	return nil
 }
 
+func (x *NodeStatus) GetWaitingLog() *WaitingLog {
+	if x != nil {
+		return x.WaitingLog
+	}
+	return nil
+}
+
+// WaitingLog shows what AcceptRestore would lose.
+type WaitingLog struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LastIndex uint64                 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The highest index that the control group knows to be committed; 0 if unknown.
+	RecordedIndex uint64 `protobuf:"varint,2,opt,name=recorded_index,json=recordedIndex,proto3" json:"recorded_index,omitempty"`
+	// Whether the log is a file copy, or is known to be old or damaged.
+	IsOld bool `protobuf:"varint,3,opt,name=is_old,json=isOld,proto3" json:"is_old,omitempty"`
+	// Whether the node waits only for the control group, or for the other group of a move.
+	IsWaitingForOtherGroup bool `protobuf:"varint,4,opt,name=is_waiting_for_other_group,json=isWaitingForOtherGroup,proto3" json:"is_waiting_for_other_group,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *WaitingLog) Reset() {
+	*x = WaitingLog{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingLog) ProtoMessage() {}
+
+func (x *WaitingLog) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingLog.ProtoReflect.Descriptor instead.
+func (*WaitingLog) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *WaitingLog) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *WaitingLog) GetRecordedIndex() uint64 {
+	if x != nil {
+		return x.RecordedIndex
+	}
+	return 0
+}
+
+func (x *WaitingLog) GetIsOld() bool {
+	if x != nil {
+		return x.IsOld
+	}
+	return false
+}
+
+func (x *WaitingLog) GetIsWaitingForOtherGroup() bool {
+	if x != nil {
+		return x.IsWaitingForOtherGroup
+	}
+	return false
+}
+
 // ProcessUsage is the kernel's account of a node's process, and of its machine.
 type ProcessUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1384,7 +1465,7 @@ type ProcessUsage struct {
 
 func (x *ProcessUsage) Reset() {
 	*x = ProcessUsage{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1477,7 @@ func (x *ProcessUsage) String() string {
 func (*ProcessUsage) ProtoMessage() {}
 
 func (x *ProcessUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1490,7 @@ func (x *ProcessUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessUsage.ProtoReflect.Descriptor instead.
 func (*ProcessUsage) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProcessUsage) GetResidentBytes() uint64 {
@@ -1473,7 +1554,7 @@ type ScrubStatus struct {
 
 func (x *ScrubStatus) Reset() {
 	*x = ScrubStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1566,7 @@ func (x *ScrubStatus) String() string {
 func (*ScrubStatus) ProtoMessage() {}
 
 func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1579,7 @@ func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
 func (*ScrubStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScrubStatus) GetReadBackPendingBytes() uint64 {
@@ -1553,7 +1634,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1646,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1659,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Load) GetReadsPerSecond() float64 {
@@ -1666,7 +1747,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1759,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1772,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Partition) GetName() string {
@@ -1818,7 +1899,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1911,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1924,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreatePartitionRequest) GetName() string {
@@ -1878,7 +1959,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1971,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1984,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionRequest) GetName() string {
@@ -1933,7 +2014,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2026,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2039,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListPartitionsRequest) GetAllowUnavailable() bool {
@@ -1992,7 +2073,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2085,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2098,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*Partition {
@@ -2047,7 +2128,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2140,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2153,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Verification) GetName() string {
@@ -2140,7 +2221,7 @@ type MoveOptions struct {
 
 func (x *MoveOptions) Reset() {
 	*x = MoveOptions{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2233,7 @@ func (x *MoveOptions) String() string {
 func (*MoveOptions) ProtoMessage() {}
 
 func (x *MoveOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2246,7 @@ func (x *MoveOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOptions.ProtoReflect.Descriptor instead.
 func (*MoveOptions) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveOptions) GetPaused() bool {
@@ -2235,7 +2316,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2328,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2341,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveProgress) GetState() MoveState {
@@ -2426,7 +2507,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2519,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2532,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Move) GetId() uint64 {
@@ -2635,7 +2716,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2728,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2741,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StartMoveRequest) GetPartition() string {
@@ -2749,7 +2830,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2842,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2855,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveRequest) GetId() uint64 {
@@ -2794,7 +2875,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2887,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2900,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListMovesRequest) GetMaxEndedCount() uint32 {
@@ -2839,7 +2920,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2932,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2945,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -2893,7 +2974,7 @@ type UpdateMoveRequest struct {
 
 func (x *UpdateMoveRequest) Reset() {
 	*x = UpdateMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2986,7 @@ func (x *UpdateMoveRequest) String() string {
 func (*UpdateMoveRequest) ProtoMessage() {}
 
 func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +2999,7 @@ func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMoveRequest.ProtoReflect.Descriptor instead.
 func (*UpdateMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UpdateMoveRequest) GetId() uint64 {
@@ -2980,7 +3061,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3073,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3086,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeAddress) GetId() uint64 {
@@ -3032,7 +3113,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3125,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3138,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddGroupRequest) GetId() uint64 {
@@ -3086,7 +3167,7 @@ type DiscardCopyRequest struct {
 
 func (x *DiscardCopyRequest) Reset() {
 	*x = DiscardCopyRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3179,7 @@ func (x *DiscardCopyRequest) String() string {
 func (*DiscardCopyRequest) ProtoMessage() {}
 
 func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3192,7 @@ func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyRequest.ProtoReflect.Descriptor instead.
 func (*DiscardCopyRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DiscardCopyRequest) GetName() string {
@@ -3147,7 +3228,7 @@ type SetGroupDrainingRequest struct {
 
 func (x *SetGroupDrainingRequest) Reset() {
 	*x = SetGroupDrainingRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3240,7 @@ func (x *SetGroupDrainingRequest) String() string {
 func (*SetGroupDrainingRequest) ProtoMessage() {}
 
 func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3253,7 @@ func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetGroupDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetGroupDrainingRequest) GetGroup() uint64 {
@@ -3212,7 +3293,7 @@ type AcceptRestoreRequest struct {
 
 func (x *AcceptRestoreRequest) Reset() {
 	*x = AcceptRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3305,7 @@ func (x *AcceptRestoreRequest) String() string {
 func (*AcceptRestoreRequest) ProtoMessage() {}
 
 func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3318,7 @@ func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AcceptRestoreRequest) GetGroup() uint64 {
@@ -3279,7 +3360,7 @@ type RebuildGroupRequest struct {
 
 func (x *RebuildGroupRequest) Reset() {
 	*x = RebuildGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3372,7 @@ func (x *RebuildGroupRequest) String() string {
 func (*RebuildGroupRequest) ProtoMessage() {}
 
 func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3385,7 @@ func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildGroupRequest.ProtoReflect.Descriptor instead.
 func (*RebuildGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RebuildGroupRequest) GetGroup() uint64 {
@@ -3334,7 +3415,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3427,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3440,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -3400,7 +3481,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3493,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3506,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -3476,7 +3557,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3569,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3582,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{38}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -3540,7 +3621,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3633,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3646,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{39}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -3608,7 +3689,7 @@ type OperationOrigin struct {
 
 func (x *OperationOrigin) Reset() {
 	*x = OperationOrigin{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3701,7 @@ func (x *OperationOrigin) String() string {
 func (*OperationOrigin) ProtoMessage() {}
 
 func (x *OperationOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3714,7 @@ func (x *OperationOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationOrigin.ProtoReflect.Descriptor instead.
 func (*OperationOrigin) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{40}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OperationOrigin) GetOperationId() uint64 {
@@ -3667,7 +3748,7 @@ type RestoreContent struct {
 
 func (x *RestoreContent) Reset() {
 	*x = RestoreContent{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3760,7 @@ func (x *RestoreContent) String() string {
 func (*RestoreContent) ProtoMessage() {}
 
 func (x *RestoreContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3773,7 @@ func (x *RestoreContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreContent.ProtoReflect.Descriptor instead.
 func (*RestoreContent) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{41}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RestoreContent) GetVersion() uint64 {
@@ -3749,7 +3830,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3842,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3855,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{42}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BeginRestoreRequest) GetName() string {
@@ -3818,7 +3899,7 @@ type UpdateRestoreRequest struct {
 
 func (x *UpdateRestoreRequest) Reset() {
 	*x = UpdateRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3911,7 @@ func (x *UpdateRestoreRequest) String() string {
 func (*UpdateRestoreRequest) ProtoMessage() {}
 
 func (x *UpdateRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +3924,7 @@ func (x *UpdateRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRestoreRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{43}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UpdateRestoreRequest) GetName() string {
@@ -3887,7 +3968,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +3980,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +3993,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{44}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Restore) GetId() uint64 {
@@ -3948,7 +4029,7 @@ type RecordBackupRequest struct {
 
 func (x *RecordBackupRequest) Reset() {
 	*x = RecordBackupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4041,7 @@ func (x *RecordBackupRequest) String() string {
 func (*RecordBackupRequest) ProtoMessage() {}
 
 func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4054,7 @@ func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{45}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecordBackupRequest) GetName() string {
@@ -4010,7 +4091,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[48]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4103,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[48]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4149,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[50]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4161,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[50]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4198,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4210,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4223,7 @@ func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification_Replica.ProtoReflect.Descriptor instead.
 func (*Verification_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Verification_Replica) GetNodeId() uint64 {
@@ -4187,7 +4268,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4280,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4293,7 @@ func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress_Replica.ProtoReflect.Descriptor instead.
 func (*MoveProgress_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *MoveProgress_Replica) GetNodeId() uint64 {
@@ -4335,7 +4416,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12:\n" +
 	"\x05value\x18\x02 \x01(\v2$.bulkmover.v1.GroupRegistry.NodeListR\x05value:\x028\x01\x1a;\n" +
 	"\bNodeList\x12/\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xb2\t\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xee\t\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -4374,7 +4455,16 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"slowReason\x12\x14\n" +
 	"\x05ready\x18( \x01(\bR\x05ready\x12\x18\n" +
 	"\aversion\x18) \x01(\tR\aversion\x121\n" +
-	"\x05usage\x18\xa0\x01 \x01(\v2\x1a.bulkmover.v1.ProcessUsageR\x05usage\"\x89\x02\n" +
+	"\x05usage\x18\xa0\x01 \x01(\v2\x1a.bulkmover.v1.ProcessUsageR\x05usage\x12:\n" +
+	"\vwaiting_log\x18\xa4\x03 \x01(\v2\x18.bulkmover.v1.WaitingLogR\n" +
+	"waitingLog\"\xa5\x01\n" +
+	"\n" +
+	"WaitingLog\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12%\n" +
+	"\x0erecorded_index\x18\x02 \x01(\x04R\rrecordedIndex\x12\x15\n" +
+	"\x06is_old\x18\x03 \x01(\bR\x05isOld\x12:\n" +
+	"\x1ais_waiting_for_other_group\x18\x04 \x01(\bR\x16isWaitingForOtherGroup\"\x89\x02\n" +
 	"\fProcessUsage\x12%\n" +
 	"\x0eresident_bytes\x18\x01 \x01(\x04R\rresidentBytes\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -4685,7 +4775,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(UpdateRestoreRequest_Action)(0),      // 1: bulkmover.v1.UpdateRestoreRequest.Action
@@ -4702,170 +4792,172 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*GroupInventory)(nil),                // 12: bulkmover.v1.GroupInventory
 	(*GroupRegistry)(nil),                 // 13: bulkmover.v1.GroupRegistry
 	(*NodeStatus)(nil),                    // 14: bulkmover.v1.NodeStatus
-	(*ProcessUsage)(nil),                  // 15: bulkmover.v1.ProcessUsage
-	(*ScrubStatus)(nil),                   // 16: bulkmover.v1.ScrubStatus
-	(*Load)(nil),                          // 17: bulkmover.v1.Load
-	(*Partition)(nil),                     // 18: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil),        // 19: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),              // 20: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),         // 21: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),        // 22: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),                  // 23: bulkmover.v1.Verification
-	(*MoveOptions)(nil),                   // 24: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),                  // 25: bulkmover.v1.MoveProgress
-	(*Move)(nil),                          // 26: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),              // 27: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),                   // 28: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),              // 29: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),             // 30: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),             // 31: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),                   // 32: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),               // 33: bulkmover.v1.AddGroupRequest
-	(*DiscardCopyRequest)(nil),            // 34: bulkmover.v1.DiscardCopyRequest
-	(*SetGroupDrainingRequest)(nil),       // 35: bulkmover.v1.SetGroupDrainingRequest
-	(*AcceptRestoreRequest)(nil),          // 36: bulkmover.v1.AcceptRestoreRequest
-	(*RebuildGroupRequest)(nil),           // 37: bulkmover.v1.RebuildGroupRequest
-	(*RemoveGroupRequest)(nil),            // 38: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),            // 39: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),             // 40: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),         // 41: bulkmover.v1.TransferLeaderRequest
-	(*OperationOrigin)(nil),               // 42: bulkmover.v1.OperationOrigin
-	(*RestoreContent)(nil),                // 43: bulkmover.v1.RestoreContent
-	(*BeginRestoreRequest)(nil),           // 44: bulkmover.v1.BeginRestoreRequest
-	(*UpdateRestoreRequest)(nil),          // 45: bulkmover.v1.UpdateRestoreRequest
-	(*Restore)(nil),                       // 46: bulkmover.v1.Restore
-	(*RecordBackupRequest)(nil),           // 47: bulkmover.v1.RecordBackupRequest
-	nil,                                   // 48: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	nil,                                   // 49: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 50: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 51: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 52: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 53: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 54: bulkmover.v1.MoveProgress.Replica
-	(*RangeBounds)(nil),                   // 55: bulkmover.v1.RangeBounds
-	(*AtomicPrefix)(nil),                  // 56: bulkmover.v1.AtomicPrefix
-	(*SetAtomicPrefixRequest)(nil),        // 57: bulkmover.v1.SetAtomicPrefixRequest
-	(*SampleKeysRequest)(nil),             // 58: bulkmover.v1.SampleKeysRequest
-	(*PlanSplitRequest)(nil),              // 59: bulkmover.v1.PlanSplitRequest
-	(*SplitPartitionRequest)(nil),         // 60: bulkmover.v1.SplitPartitionRequest
-	(*Route)(nil),                         // 61: bulkmover.v1.Route
-	(*ListRangesResponse)(nil),            // 62: bulkmover.v1.ListRangesResponse
-	(*KeySample)(nil),                     // 63: bulkmover.v1.KeySample
-	(*SplitPlan)(nil),                     // 64: bulkmover.v1.SplitPlan
+	(*WaitingLog)(nil),                    // 15: bulkmover.v1.WaitingLog
+	(*ProcessUsage)(nil),                  // 16: bulkmover.v1.ProcessUsage
+	(*ScrubStatus)(nil),                   // 17: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                          // 18: bulkmover.v1.Load
+	(*Partition)(nil),                     // 19: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil),        // 20: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),              // 21: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),         // 22: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),        // 23: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),                  // 24: bulkmover.v1.Verification
+	(*MoveOptions)(nil),                   // 25: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),                  // 26: bulkmover.v1.MoveProgress
+	(*Move)(nil),                          // 27: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),              // 28: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),                   // 29: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),              // 30: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),             // 31: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),             // 32: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),                   // 33: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),               // 34: bulkmover.v1.AddGroupRequest
+	(*DiscardCopyRequest)(nil),            // 35: bulkmover.v1.DiscardCopyRequest
+	(*SetGroupDrainingRequest)(nil),       // 36: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),          // 37: bulkmover.v1.AcceptRestoreRequest
+	(*RebuildGroupRequest)(nil),           // 38: bulkmover.v1.RebuildGroupRequest
+	(*RemoveGroupRequest)(nil),            // 39: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),            // 40: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),             // 41: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),         // 42: bulkmover.v1.TransferLeaderRequest
+	(*OperationOrigin)(nil),               // 43: bulkmover.v1.OperationOrigin
+	(*RestoreContent)(nil),                // 44: bulkmover.v1.RestoreContent
+	(*BeginRestoreRequest)(nil),           // 45: bulkmover.v1.BeginRestoreRequest
+	(*UpdateRestoreRequest)(nil),          // 46: bulkmover.v1.UpdateRestoreRequest
+	(*Restore)(nil),                       // 47: bulkmover.v1.Restore
+	(*RecordBackupRequest)(nil),           // 48: bulkmover.v1.RecordBackupRequest
+	nil,                                   // 49: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 50: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 51: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 52: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 53: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 54: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 55: bulkmover.v1.MoveProgress.Replica
+	(*RangeBounds)(nil),                   // 56: bulkmover.v1.RangeBounds
+	(*AtomicPrefix)(nil),                  // 57: bulkmover.v1.AtomicPrefix
+	(*SetAtomicPrefixRequest)(nil),        // 58: bulkmover.v1.SetAtomicPrefixRequest
+	(*SampleKeysRequest)(nil),             // 59: bulkmover.v1.SampleKeysRequest
+	(*PlanSplitRequest)(nil),              // 60: bulkmover.v1.PlanSplitRequest
+	(*SplitPartitionRequest)(nil),         // 61: bulkmover.v1.SplitPartitionRequest
+	(*Route)(nil),                         // 62: bulkmover.v1.Route
+	(*ListRangesResponse)(nil),            // 63: bulkmover.v1.ListRangesResponse
+	(*KeySample)(nil),                     // 64: bulkmover.v1.KeySample
+	(*SplitPlan)(nil),                     // 65: bulkmover.v1.SplitPlan
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	11, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
-	26, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
+	27, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
 	10, // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
 	7,  // 3: bulkmover.v1.ClusterStatus.upgrade_blockers:type_name -> bulkmover.v1.UpgradeBlocker
 	14, // 4: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
-	17, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
-	18, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
+	18, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
+	19, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
 	12, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
-	48, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	49, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	49, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	50, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
 	13, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
-	42, // 11: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
-	32, // 12: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	51, // 13: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
-	16, // 14: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	15, // 15: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
-	17, // 16: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	55, // 17: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
-	56, // 18: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	18, // 19: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
-	18, // 20: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	53, // 21: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	23, // 22: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
-	55, // 23: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
-	0,  // 24: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	54, // 25: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	24, // 26: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	25, // 27: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	55, // 28: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
-	24, // 29: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	26, // 30: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	32, // 31: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	32, // 32: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	56, // 33: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	43, // 34: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
-	1,  // 35: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
-	32, // 36: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
-	50, // 37: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	55, // 38: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
-	52, // 39: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	32, // 40: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	4,  // 41: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	4,  // 42: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
-	2,  // 43: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	5,  // 44: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	2,  // 45: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	8,  // 46: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	19, // 47: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	20, // 48: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	21, // 49: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	20, // 50: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	34, // 51: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	20, // 52: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	57, // 53: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
-	58, // 54: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
-	59, // 55: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
-	60, // 56: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
-	44, // 57: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
-	45, // 58: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
-	47, // 59: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
-	27, // 60: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	27, // 61: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
-	28, // 62: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	29, // 63: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	31, // 64: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	28, // 65: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	33, // 66: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	35, // 67: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	38, // 68: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	36, // 69: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	37, // 70: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	39, // 71: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	40, // 72: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	41, // 73: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	61, // 74: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	62, // 75: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
-	61, // 76: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	6,  // 77: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	3,  // 78: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	9,  // 79: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	18, // 80: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	18, // 81: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	22, // 82: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	2,  // 83: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	2,  // 84: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	23, // 85: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	18, // 86: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
-	63, // 87: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
-	64, // 88: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
-	18, // 89: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
-	46, // 90: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
-	46, // 91: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
-	2,  // 92: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
-	26, // 93: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	26, // 94: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
-	26, // 95: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	30, // 96: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	26, // 97: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	26, // 98: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	11, // 99: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	11, // 100: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	2,  // 101: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	11, // 102: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	11, // 103: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	11, // 104: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	11, // 105: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	11, // 106: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	74, // [74:107] is the sub-list for method output_type
-	41, // [41:74] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	43, // 11: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	33, // 12: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
+	52, // 13: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	17, // 14: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	16, // 15: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
+	15, // 16: bulkmover.v1.NodeStatus.waiting_log:type_name -> bulkmover.v1.WaitingLog
+	18, // 17: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	56, // 18: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
+	57, // 19: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	19, // 20: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
+	19, // 21: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	54, // 22: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	24, // 23: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
+	56, // 24: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
+	0,  // 25: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	55, // 26: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	25, // 27: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	26, // 28: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	56, // 29: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
+	25, // 30: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	27, // 31: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	33, // 32: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	33, // 33: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	57, // 34: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	44, // 35: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
+	1,  // 36: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
+	33, // 37: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
+	51, // 38: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	56, // 39: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
+	53, // 40: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	33, // 41: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	4,  // 42: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	4,  // 43: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
+	2,  // 44: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	5,  // 45: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	2,  // 46: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	8,  // 47: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	20, // 48: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	21, // 49: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	22, // 50: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	21, // 51: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	35, // 52: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	21, // 53: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	58, // 54: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
+	59, // 55: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
+	60, // 56: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
+	61, // 57: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
+	45, // 58: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
+	46, // 59: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
+	48, // 60: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
+	28, // 61: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	28, // 62: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
+	29, // 63: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	30, // 64: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	32, // 65: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	29, // 66: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	34, // 67: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	36, // 68: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	39, // 69: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	37, // 70: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	38, // 71: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	40, // 72: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	41, // 73: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	42, // 74: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	62, // 75: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	63, // 76: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
+	62, // 77: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	6,  // 78: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	3,  // 79: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	9,  // 80: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	19, // 81: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	19, // 82: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	23, // 83: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	2,  // 84: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	2,  // 85: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	24, // 86: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	19, // 87: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
+	64, // 88: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
+	65, // 89: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
+	19, // 90: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
+	47, // 91: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
+	47, // 92: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
+	2,  // 93: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
+	27, // 94: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	27, // 95: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
+	27, // 96: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	31, // 97: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	27, // 98: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	27, // 99: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	11, // 100: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	11, // 101: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	2,  // 102: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	11, // 103: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	11, // 104: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	11, // 105: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	11, // 106: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	11, // 107: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	75, // [75:108] is the sub-list for method output_type
+	42, // [42:75] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -4875,15 +4967,15 @@ func file_bulkmoverpb_admin_proto_init() {
 	}
 	file_bulkmoverpb_kv_proto_init()
 	file_bulkmoverpb_ranges_proto_init()
-	file_bulkmoverpb_admin_proto_msgTypes[25].OneofWrappers = []any{}
-	file_bulkmoverpb_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[26].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
