@@ -42,7 +42,8 @@ func (s *session) authorizeCommand(target *group, command *clusterpb.Command) er
 	if err := s.readControlStart().AuthorizeCommand(s.getGroupRecord(target), command); err != nil || command.ControlStartId == 0 {
 		return err
 	}
-	if command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil {
+	if command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil ||
+		command.GetSplitPartition() != nil || command.GetBeginIncoming() != nil {
 		status := target.getLatestPoll().status
 		if status == nil {
 			return bulkmoverpb.NewUnavailable("the control leader has yet to poll group %d", target.id)

@@ -42,6 +42,9 @@ type fakeGroup struct {
 	// beforeDescription runs when a DescribePartitions call arrives.
 	beforeDescription atomic.Pointer[func(name string)]
 
+	// editStatus, if set before the first poll, completes each answer. mutex is held meanwhile.
+	editStatus func(*bulkmoverpb.GroupStatus)
+
 	id  uint64
 	log *memoryLog
 	// nodes is the initial membership.
@@ -217,6 +220,9 @@ func (n *fakeNode) GetGroupStatus(
 		if member.NodeId != n.oldNodeID {
 			groupStatus.Nodes[len(groupStatus.Nodes)-1].MaxClusterVersion = clusterpb.MaxClusterVersion
 		}
+	}
+	if n.editStatus != nil {
+		n.editStatus(groupStatus)
 	}
 	return groupStatus, nil
 }

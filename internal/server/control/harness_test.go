@@ -41,6 +41,16 @@ func startCluster(t testing.TB, groupCount uint64, config Config) *testCluster {
 	for id := range groupCount + 1 {
 		c.groups = append(c.groups, startFakeGroup(t, id, c.log))
 	}
+	c.startServices(config)
+	for _, group := range c.groups[1:] {
+		mustCall(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: group.id, Nodes: group.nodes})
+	}
+	return c
+}
+
+// startServices starts the control nodes, which are those of groups[0].
+func (c *testCluster) startServices(config Config) {
+	t := c.t
 	c.log.members = &clusterpb.GroupAddress{Nodes: c.groups[0].nodes}
 	config.ClusterID, config.Pool = t.Name(), transport.NewPool(transport.Config{ClusterID: t.Name()})
 	t.Cleanup(config.Pool.Close)
@@ -54,10 +64,6 @@ func startCluster(t testing.TB, groupCount uint64, config Config) *testCluster {
 		c.services[index] = New(config)
 		runs.Go(func() { c.services[index].Run(t.Context()) })
 	}
-	for _, group := range c.groups[1:] {
-		mustCall(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: group.id, Nodes: group.nodes})
-	}
-	return c
 }
 
 func (c *testCluster) getLeader() (leader *Service) {

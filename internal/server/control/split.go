@@ -131,7 +131,7 @@ func (a *orderedAction) setAtomicPrefix(ctx context.Context, request *bulkmoverp
 	for _, entry := range entries {
 		calls.Go(func() error {
 			return a.callOwner(ctx, entry.Name, func(ctx context.Context, owner *group) error {
-				return owner.proposeCommand(ctx, ownership.NewAtomicPrefixCommand(entry.Name, id, request.AtomicPrefix))
+				return a.proposeInStart(ctx, owner, ownership.NewAtomicPrefixCommand(entry.Name, id, request.AtomicPrefix))
 			})
 		})
 	}

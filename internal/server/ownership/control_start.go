@@ -93,6 +93,10 @@ func (s ControlStart) AuthorizeCommand(record *clusterpb.GroupRecord, command *c
 		kind.CreatePartition.OriginStartId, _ = s.Origins.getStartID(kind.CreatePartition.Id)
 	case *clusterpb.Command_DropPartition:
 		kind.DropPartition.OriginStartId, _ = s.Origins.getStartID(kind.DropPartition.Id)
+	case *clusterpb.Command_SplitPartition:
+		kind.SplitPartition.OriginStartId, _ = s.Origins.getStartID(kind.SplitPartition.Id)
+	case *clusterpb.Command_BeginIncoming:
+		kind.BeginIncoming.OriginStartId, _ = s.Origins.getStartID(kind.BeginIncoming.MoveId)
 	case *clusterpb.Command_PutMove:
 		kind.PutMove.OriginStartId, _ = s.Origins.getStartID(kind.PutMove.Id)
 	case *clusterpb.Command_AbortMove:

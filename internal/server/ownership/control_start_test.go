@@ -118,3 +118,19 @@ func TestOriginsForgetTheOldestStarts(t *testing.T) {
 		}
 	}
 }
+
+// A kind of command with an origin_start_id that AuthorizeCommand omits would hide the reuse of its ID.
+func TestAuthorizeCommandSetsEveryOrigin(t *testing.T) {
+	t.Parallel()
+	start := ControlStart{ClusterVersion: clusterpb.ClusterVersion5, Origins: Origins{{StartId: 7}}}
+	kinds := (&clusterpb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
+	for index := range kinds.Len() {
+		kind, command := kinds.Get(index), &clusterpb.Command{}
+		if field := kind.Message().Fields().ByName("origin_start_id"); field != nil {
+			body := command.ProtoReflect().Mutable(kind).Message()
+			if err := start.AuthorizeCommand(&clusterpb.GroupRecord{}, command); err != nil || body.Get(field).Uint() != 7 {
+				t.Errorf("the authorized command is {%v} (error: %v); expected origin_start_id 7", command, err)
+			}
+		}
+	}
+}
