@@ -61,6 +61,15 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	if status.Node.FenceReason = r.getReportedWait(); findings.IsSpendingToken {
 		status.SpenderStartId = r.peers.startID
 	}
+	if !r.IsRunning() || status.Node.FenceReason != "" {
+		status.Node.WaitingLog = &bulkmoverpb.WaitingLog{
+			LastIndex: status.LastLogIndex, IsOld: status.Fenced || status.IsLogCopied,
+			IsWaitingForOtherGroup: r.decision.Load().IsWaitingForControl,
+		}
+		if progress := findings.Control.Progress; admission.HasRecordedHistory(metadata, progress) {
+			status.Node.WaitingLog.RecordedIndex = progress.GetCommittedIndex()
+		}
+	}
 	// These stores can belong to another history, so no log may be truncated on their account.
 	if status.Fenced || !findings.Proof.IsProven {
 		status.DurableIndex, status.TruncatedIndex = 0, 0

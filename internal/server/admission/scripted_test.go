@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -163,6 +164,41 @@ func TestCleanRebootsBesideDeadNodesNeedNoOperator(t *testing.T) {
 			writeCount := len(s.acknowledged)
 			if s.runWithout(0); len(s.acknowledged) == writeCount || s.violation != "" {
 				t.Fatalf("seed %d: after reboot %d, the group acknowledges no write, or has the violation %q", seed, rebootCount+1, s.violation)
+			}
+		}
+	}
+}
+
+// journal/shutdown-token.md weighs these results.
+func TestRemovalOfADeadVoterTradesOneOutageForAnother(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		injectFault     func(*simulation)
+		isRemovalNeeded bool
+	}{
+		"a survivor loses power": {func(s *simulation) { s.restartNode(s.nodes[0], false, nil) }, true},
+		"both survivors lose power": {func(s *simulation) {
+			s.restartNode(s.nodes[0], false, nil)
+			s.restartNode(s.nodes[1], false, nil)
+		}, true},
+		"a survivor dies, and the dead node returns": {func(s *simulation) {
+			s.nodes[0].process = nil
+			s.nodes[2].startProcess()
+		}, false},
+	} {
+		for _, isRemoved := range []bool{false, true} {
+			s := newSimulation(1, 3, false)
+			s.runWithout(0)
+			s.nodes[2].process = nil
+			s.runWithout(0)
+			if leader := s.nodes[slices.IndexFunc(s.nodes, (*node).isLeader)]; isRemoved {
+				leader.proposeEntry(entry{members: leader.getCommittedMembers()[:2], isMemberChange: true})
+			}
+			s.runWithout(0)
+			test.injectFault(s)
+			writeCount := len(s.acknowledged)
+			if s.runWithout(0); (len(s.acknowledged) > writeCount) != (isRemoved == test.isRemovalNeeded) || s.violation != "" {
+				t.Errorf("%s, removed %t: %d writes follow, with the violation %q", name, isRemoved, len(s.acknowledged)-writeCount, s.violation)
 			}
 		}
 	}
