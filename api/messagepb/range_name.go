@@ -93,3 +93,11 @@ func FlattenRanges(partitions ...*Partition) (ranges []*Partition) {
 	}
 	return ranges
 }
+
+// ClearProvisionalDigest removes the figures of a range that have a meaning only in a sum: its provisional digest, and an
+// estimate that deletions have taken below zero.
+func (p *Partition) ClearProvisionalDigest() {
+	if p.GetIsDigestProvisional() {
+		p.Digest, p.KeyCount, p.LogicalBytes = "", uint64(max(int64(p.KeyCount), 0)), uint64(max(int64(p.LogicalBytes), 0))
+	}
+}

@@ -29,6 +29,7 @@ type partitionView struct {
 }
 
 func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
+	partition.ClearProvisionalDigest()
 	return partitionView{
 		Name: messagepb.GetPartitionName(partition.Name), CreationID: partition.CreationId, Group: partition.Group, Epoch: partition.Epoch,
 		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes,
@@ -75,6 +76,7 @@ func newPartitionCommand() *cobra.Command {
 			Args:    requireArguments("NAME"),
 		}, runPartitionShow),
 		newPartitionSetCommand(),
+		newPartitionSplitCommand(),
 		newPartitionDropCommand(),
 		newPartitionDiscardCopyCommand(),
 		newClientCommand(&cobra.Command{

@@ -56,18 +56,12 @@ type rangeView struct {
 }
 
 func newRangeView(part *bulkmoverpb.Partition) rangeView {
-	view := rangeView{
+	return rangeView{
 		boundsView: *newBoundsView(cmp.Or(part.Bounds, &bulkmoverpb.RangeBounds{})), bounds: part.Bounds,
 		Name: part.Name, Group: part.Group, Epoch: part.Epoch, Version: part.Version,
 		KeyCount: part.KeyCount, LogicalBytes: part.LogicalBytes, Digest: part.Digest, StoredBytes: part.StoredBytes,
-		Load: newLoadView(part.Load), UnavailableReason: part.UnavailableReason,
+		Load: newLoadView(part.Load), UnavailableReason: part.UnavailableReason, IsDigestProvisional: part.IsDigestProvisional,
 	}
-	if part.IsDigestProvisional {
-		// An estimate is modular, and deletions can take it below zero.
-		view.KeyCount, view.LogicalBytes = uint64(max(int64(part.KeyCount), 0)), uint64(max(int64(part.LogicalBytes), 0))
-		view.Digest, view.IsDigestProvisional = "", true
-	}
-	return view
 }
 
 // writeRanges adds nothing for a partition that is not split.

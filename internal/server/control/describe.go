@@ -24,7 +24,9 @@ func (s *Service) GetPartition(
 		return nil, err
 	}
 	if messagepb.IsRangeName(request.Name) {
-		return current.describePartition(ctx, request.Name)
+		described, err := current.describePartition(ctx, request.Name)
+		described.ClearProvisionalDigest()
+		return described, err
 	}
 	return current.describeRanges(ctx, request.Name)
 }

@@ -90,6 +90,11 @@ func coversAllKeys(ranges []*bulkmoverpb.Partition) bool {
 
 // sumRanges returns the partition that consists of ranges, which are in key order.
 func sumRanges(partition string, ranges []*bulkmoverpb.Partition) *bulkmoverpb.Partition {
+	defer func() {
+		for _, part := range ranges {
+			part.ClearProvisionalDigest()
+		}
+	}()
 	sum := proto.CloneOf(ranges[0])
 	sum.Name, sum.Bounds, sum.IsDigestProvisional, sum.Ranges = partition, nil, false, ranges
 	for _, part := range ranges {

@@ -80,6 +80,7 @@ func (a *orderedAction) createMove(
 	if err != nil {
 		return nil, err
 	}
+	partition.ClearProvisionalDigest()
 	destination, err := a.getGroup(plan.DestinationGroup)
 	if err != nil {
 		return nil, err

@@ -62,3 +62,8 @@ func (s peerServer) SampleKeys(ctx context.Context, request *bulkmoverpb.SampleK
 	sample, err := s.keySampler.SampleKeys(ctx, request.Name)
 	return sample, bulkmoverpb.ConvertToStatus(err)
 }
+
+func (s peerServer) FindMiddleKey(ctx context.Context, request *bulkmoverpb.SampleKeysRequest) (*bulkmoverpb.SplitPlan, error) {
+	key, err := s.replica.FindMiddleKey(ctx, request.Name)
+	return &bulkmoverpb.SplitPlan{Key: key}, err
+}
