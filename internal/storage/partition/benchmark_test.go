@@ -31,7 +31,7 @@ var (
 )
 
 func runForShapes(b *testing.B, run func(b *testing.B, shape workload.Shape)) {
-	for _, shape := range []workload.Shape{workload.ShapeBlobs, workload.ShapeEdges, workload.ShapeMixed} {
+	for _, shape := range []workload.Shape{workload.ShapeBlobs, workload.ShapeEdges, workload.ShapeGraph, workload.ShapeMixed} {
 		b.Run(string(shape), func(b *testing.B) { run(b, shape) })
 	}
 }
@@ -170,6 +170,25 @@ func BenchmarkExportChunk(b *testing.B) {
 		}
 		reportThroughput(b, logicalBytes, initialCPUTime)
 		b.ReportMetric(float64(fileBytes)/float64(logicalBytes), "file/logical")
+	})
+}
+
+func BenchmarkComputeSummary(b *testing.B) {
+	runForShapes(b, func(b *testing.B, shape workload.Shape) {
+		store := openLoadedStore(b, shape)
+		var logicalBytes uint64
+		initialCPUTime := getCPUTime()
+		for b.Loop() {
+			view := store.openView()
+			summary, err := view.ComputeSummary(b.Context(), unpaced)
+			view.Close()
+			requireNoError(b, err)
+			if expected := store.GetState().Summary; !summary.HasSameRecords(expected) {
+				b.Fatalf("the summary is {%v}, expected {%v}", summary, expected)
+			}
+			logicalBytes += summary.LogicalBytes
+		}
+		reportThroughput(b, logicalBytes, initialCPUTime)
 	})
 }
 
