@@ -1060,9 +1060,11 @@ type GetGroupStatusRequest struct {
 	// When set, any node answers with the status that it fetches from the leader of this group.
 	RelayedGroup *GroupAddress `protobuf:"bytes,3,opt,name=relayed_group,json=relayedGroup,proto3" json:"relayed_group,omitempty"`
 	// The control group's record of the group from before this request, which the leader compares with its log.
-	Progress      *GroupProgress `protobuf:"bytes,80,opt,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Progress *GroupProgress `protobuf:"bytes,80,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Omits the data groups of GroupInventory.registry. Cluster version 4's release ignores it.
+	OmitsRegistryGroups bool `protobuf:"varint,250,opt,name=omits_registry_groups,json=omitsRegistryGroups,proto3" json:"omits_registry_groups,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetGroupStatusRequest) Reset() {
@@ -1121,6 +1123,13 @@ func (x *GetGroupStatusRequest) GetProgress() *GroupProgress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *GetGroupStatusRequest) GetOmitsRegistryGroups() bool {
+	if x != nil {
+		return x.OmitsRegistryGroups
+	}
+	return false
 }
 
 type DescribePartitionsRequest struct {
@@ -2907,12 +2916,13 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12(\n" +
-	"\x10store_last_index\x18\x03 \x01(\x04R\x0estoreLastIndex\"\x95\x02\n" +
+	"\x10store_last_index\x18\x03 \x01(\x04R\x0estoreLastIndex\"\xca\x02\n" +
 	"\x15GetGroupStatusRequest\x12<\n" +
 	"\acontrol\x18\x01 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\acontrol\x124\n" +
 	"\x16lists_owned_partitions\x18\x02 \x01(\bR\x14listsOwnedPartitions\x12G\n" +
 	"\rrelayed_group\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\frelayedGroup\x12?\n" +
-	"\bprogress\x18P \x01(\v2#.bulkmover.cluster.v1.GroupProgressR\bprogress\"9\n" +
+	"\bprogress\x18P \x01(\v2#.bulkmover.cluster.v1.GroupProgressR\bprogress\x123\n" +
+	"\x15omits_registry_groups\x18\xfa\x01 \x01(\bR\x13omitsRegistryGroups\"9\n" +
 	"\x19DescribePartitionsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"\xa1\x01\n" +
 	"\x16GetOutgoingMoveRequest\x12\x17\n" +

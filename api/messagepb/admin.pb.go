@@ -839,9 +839,11 @@ type GroupInventory struct {
 	// The applied creation, drop or move with the highest ID, among those that name their origin.
 	LatestOrigin *OperationOrigin `protobuf:"bytes,251,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
 	// The term of the catalog's last entry.
-	LastTerm      uint64 `protobuf:"varint,252,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastTerm uint64 `protobuf:"varint,252,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// A hash of the IDs of the registry's data groups, which the control group's polls and the cluster's status omit.
+	RegistryDigest uint64 `protobuf:"fixed64,253,opt,name=registry_digest,json=registryDigest,proto3" json:"registry_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupInventory) Reset() {
@@ -982,6 +984,13 @@ func (x *GroupInventory) GetLatestOrigin() *OperationOrigin {
 func (x *GroupInventory) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *GroupInventory) GetRegistryDigest() uint64 {
+	if x != nil {
+		return x.RegistryDigest
 	}
 	return 0
 }
@@ -4377,7 +4386,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
 	"\tconflicts\x18\x15 \x03(\tR\tconflicts\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\x95\t\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xbf\t\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -4396,7 +4405,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x10ownership_digest\x18[ \x01(\x06R\x0fownershipDigest\x12)\n" +
 	"\x10control_start_id\x18\xfa\x01 \x01(\x06R\x0econtrolStartId\x12C\n" +
 	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x12\x1c\n" +
-	"\tlast_term\x18\xfc\x01 \x01(\x04R\blastTerm\x1aB\n" +
+	"\tlast_term\x18\xfc\x01 \x01(\x04R\blastTerm\x12(\n" +
+	"\x0fregistry_digest\x18\xfd\x01 \x01(\x06R\x0eregistryDigest\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +

@@ -26,6 +26,8 @@ const minFormatVersion, formatVersion = 1, 3
 // Catalog is one replica's instance of the state machine.
 type Catalog struct {
 	state *clusterpb.Catalog
+	// registryDigest is HashGroupIDs of the data groups in state.Registry.
+	registryDigest uint64
 }
 
 // Effect tells the replica what an accepted command requires of its stores.
@@ -78,7 +80,7 @@ func newFromState(state *clusterpb.Catalog) *Catalog {
 	if state.Moves == nil {
 		state.Moves = map[uint64]*clusterpb.OutgoingMove{}
 	}
-	return &Catalog{state: state}
+	return &Catalog{state: state, registryDigest: HashGroupIDs(maps.Keys(state.Registry.GetDataGroups()))}
 }
 
 // Encode returns the whole state. Equal catalogs have equal encodings.

@@ -21,7 +21,8 @@ func (c *Catalog) GetInventory() *messagepb.GroupInventory {
 		ControlStartId:        c.state.ControlStartId,
 		LastTerm:              c.GetLastTerm(),
 		LatestOrigin:          c.state.LatestOrigin,
-		Registry:              c.getRegistryWithoutDataNodes(),
+		Registry:              c.getRegistryWithoutGroups(),
+		RegistryDigest:        c.registryDigest,
 	}
 	for name, record := range c.state.Partitions {
 		inventory.HighestOperationId = max(inventory.HighestOperationId, record.HighestId)
@@ -46,9 +47,25 @@ func hashOwnership(name string, record *clusterpb.PartitionRecord) uint64 {
 	return xxh3.HashStringSeed(name, getOwningOperationID(record)) * (2*record.Epoch + 1)
 }
 
-// AddInventoryDetails fills the large fields of inventory, which GetInventory omits.
+// ReportInventory is GetInventory with the large fields that request selects.
+func (c *Catalog) ReportInventory(request *clusterpb.GetGroupStatusRequest) *messagepb.GroupInventory {
+	inventory := c.GetInventory()
+	if request.ListsOwnedPartitions {
+		c.AddInventoryDetails(inventory)
+	}
+	if groups := c.state.Registry.GetDataGroups(); !request.OmitsRegistryGroups && len(groups) > 0 {
+		if inventory.Registry.DataGroups = maps.Clone(groups); !request.ListsOwnedPartitions {
+			for id := range groups {
+				inventory.Registry.DataGroups[id] = &messagepb.GroupRegistry_NodeList{}
+			}
+		}
+	}
+	return inventory
+}
+
+// AddInventoryDetails adds the owned partitions and the outgoing moves to inventory.
 func (c *Catalog) AddInventoryDetails(inventory *messagepb.GroupInventory) {
-	inventory.OwnedPartitions, inventory.Registry = c.GetOwnedPartitions(), c.GetRegistry()
+	inventory.OwnedPartitions = c.GetOwnedPartitions()
 	inventory.OutgoingMoveIds = slices.Sorted(maps.Keys(c.state.Moves))
 }
 

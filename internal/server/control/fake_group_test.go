@@ -202,10 +202,7 @@ func (n *fakeNode) GetGroupStatus(
 		groupStatus.PartitionCount++
 	}
 	if n.incarnation != 0 {
-		groupStatus.Inventory = n.catalog.GetInventory()
-		if request.ListsOwnedPartitions {
-			n.catalog.AddInventoryDetails(groupStatus.Inventory)
-		}
+		groupStatus.Inventory = n.catalog.ReportInventory(request)
 	}
 	for _, member := range n.catalog.GetMembers() {
 		availableBytes, isSet := n.availableBytes[member.NodeId]

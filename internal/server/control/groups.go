@@ -116,18 +116,16 @@ func (s *session) getGroup(id uint64) (*group, error) {
 	return nil, newNotFound("group %d does not exist", id)
 }
 
-// callDataGroups runs call for all data groups concurrently, within pollTimeout.
-func (s *session) callDataGroups(call func(ctx context.Context, target *group)) {
+// callDataGroups first selects data groups, and then runs call for them concurrently, within pollTimeout.
+func (s *session) callDataGroups(isSelected func(*group) bool, call func(ctx context.Context, target *group)) {
 	s.mutex.RLock()
 	groups := slices.Collect(maps.Values(s.groups))
 	s.mutex.RUnlock()
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, target := range groups {
-		if target.id != controlGroupID {
-			calls.Go(func() { call(ctx, target) })
-		}
+	for _, target := range slices.DeleteFunc(groups, func(target *group) bool { return target.id == controlGroupID || !isSelected(target) }) {
+		calls.Go(func() { call(ctx, target) })
 	}
 	calls.Wait()
 }

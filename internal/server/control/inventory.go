@@ -26,9 +26,6 @@ const maxAbsentNames = 10_000
 // compareInventory stores that inventory shows the records to be old. Otherwise, if isFinal, it stores that target has
 // confirmed them after the unproven start with startID. isFinal means that target refuses the commands of earlier starts.
 func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory, startID uint64, isFinal bool) error {
-	if err := s.addUnknownGroups(inventory.GetRegistry()); err != nil {
-		return err
-	}
 	record, foreignID := s.getGroupRecord(target), s.readControlStart().Origins.FindForeignOperation(inventory.GetLatestOrigin())
 	if record.UnknownOperationId != 0 || ownership.HasReported(record, startID) && !record.IsDeclaredLost &&
 		inventory.GetHighestOperationId() <= record.GetLastId() && foreignID == 0 {

@@ -50,6 +50,8 @@ type group struct {
 	hasMissedOwnerCheck atomic.Bool
 	// registryUpdate precedes the session's first operation on the group.
 	registryUpdate sync.Once
+	// appliedRegistry is nil until the group has applied an update of this session.
+	appliedRegistry atomic.Pointer[appliedRegistry]
 	// otherControlNodes is the result of findOtherControlGroup for the group's latest report. session.mutex guards it.
 	otherControlNodes []*bulkmoverpb.NodeAddress
 	// duplicate is nil until another group has announced itself with this one's ID.
@@ -168,6 +170,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	defer cancel()
 	start, startTime, record := s.readControlStart(), time.Now(), s.getGroupRecord(target)
 	status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{
+		OmitsRegistryGroups:  true,
 		Control:              s.Store.GetJoinedMembers(),
 		ListsOwnedPartitions: target.id != controlGroupID && (!ownership.HasReported(record, start.UnprovenStartID) || !record.HasCheckedEntries),
 	})
@@ -195,6 +198,9 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 		if err := s.saveMembership(target, nodes, learnerIDs...); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.resolveRegistry(ctx, target, status.Inventory); err != nil {
+		return nil, err
 	}
 	adoption := start.NewAdoption(status)
 	if err := s.compareInventory(target, status.Inventory, start.UnprovenStartID, adoption == nil); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
+	"github.com/porchester-graph/bulkmover/internal/server/control/registrycache"
 )
 
 // Records from old disks can lack a data group. Each data group therefore stores a registry of the groups, before a new
@@ -20,23 +21,86 @@ import (
 // per second. That matters only if no known group has it in its registry.
 const announcementPeriod = 2 * time.Second
 
+// appliedRegistry is the state to which an update has led at appliedAt.
+type appliedRegistry struct {
+	state     registrycache.State
+	appliedAt time.Time
+}
+
+// getRegistryState returns false unless the group has answered its latest poll with an inventory.
+func (g *group) getRegistryState() (state registrycache.State, isKnown bool) {
+	poll := g.getLatestPoll()
+	state = registrycache.GetState(poll.status.GetInventory())
+	if applied := g.appliedRegistry.Load(); applied != nil && applied.appliedAt.After(poll.startTime) {
+		state = applied.state
+	}
+	return state, poll.isAnswered && poll.status.Inventory != nil
+}
+
+// resolveRegistry returns nil once the records have every group of the registry of inventory, which is from a poll of
+// target, and the cache has their IDs.
+func (s *session) resolveRegistry(ctx context.Context, target *group, inventory *bulkmoverpb.GroupInventory) error {
+	absorbRegistry := func(listed *bulkmoverpb.GroupInventory) error {
+		err := s.addUnknownGroups(listed.GetRegistry())
+		if err == nil {
+			s.registries.Absorb(listed)
+		}
+		return err
+	}
+	fetchRegistry := func() (any, error) {
+		status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true})
+		if err != nil {
+			return nil, err
+		}
+		return nil, absorbRegistry(status.Inventory)
+	}
+	if len(inventory.GetRegistry().GetDataGroups()) > 0 {
+		return absorbRegistry(inventory) // The previous release lists them in each poll.
+	}
+	key := registrycache.GetState(inventory).Key
+	if s.registries.Contains(key) {
+		return nil
+	}
+	// The first polls of a session share one request, unless its group is slow.
+	select {
+	case <-s.registryFetches.DoChan(fmt.Sprint(key), fetchRegistry):
+	case <-time.After(groupPollInterval):
+	}
+	if s.registries.Contains(key) {
+		return nil
+	}
+	_, err := fetchRegistry() // A registry only grows, so a later one has every group too.
+	return err
+}
+
 func (s *session) runRegistryUpdates() {
 	for notify.Sleep(s.ctx, groupPollInterval) == nil {
 		s.updateRegistries()
+		usedKeys := map[registrycache.Key]bool{}
+		for _, target := range s.listSortedGroups() {
+			state, _ := target.getRegistryState()
+			usedKeys[state.Key] = true
+		}
+		s.registries.Prune(usedKeys)
 	}
 }
 
-// updateRegistries updates the registry of each group that answers. The next call repeats an update that fails.
+// updateRegistries sends each group that answers what its registry lacks. The next call repeats an update that fails.
 func (s *session) updateRegistries() {
 	registry := s.buildRegistry()
 	if registry == nil {
 		return
 	}
-	s.callDataGroups(func(ctx context.Context, target *group) {
-		if poll := target.getLatestPoll(); poll.isAnswered && poll.status.Inventory != nil &&
-			!includesRegistry(poll.status.Inventory.Registry, registry) &&
-			s.proposeInStart(ctx, target, &clusterpb.Command{Kind: &clusterpb.Command_UpdateRegistry{UpdateRegistry: registry}}) == nil {
-			notify.Wake(target.wakeup)
+	planner, updates := s.registries.NewPlanner(registry), map[*group]registrycache.Update{}
+	s.callDataGroups(func(target *group) (isNeeded bool) {
+		if state, isKnown := target.getRegistryState(); isKnown {
+			updates[target], isNeeded = planner.PlanUpdate(state)
+		}
+		return isNeeded
+	}, func(ctx context.Context, target *group) {
+		update := updates[target]
+		if s.proposeInStart(ctx, target, &clusterpb.Command{Kind: &clusterpb.Command_UpdateRegistry{UpdateRegistry: update.Command}}) == nil {
+			target.appliedRegistry.Store(&appliedRegistry{update.Result, time.Now()})
 		}
 	})
 }
@@ -58,16 +122,6 @@ func (s *session) buildRegistry() *bulkmoverpb.GroupRegistry {
 		return nil
 	}
 	return registry
-}
-
-func includesRegistry(stored, expected *bulkmoverpb.GroupRegistry) bool {
-	for id := range expected.DataGroups {
-		if stored.GetDataGroups()[id] == nil {
-			return false
-		}
-	}
-	return stored.GetControlIncarnation() == expected.ControlIncarnation &&
-		nodelist.HasSameNodes(stored.GetControlNodes(), expected.ControlNodes)
 }
 
 // isOwnRegistry is false for the registry of a group from an earlier cluster with the same cluster ID.

@@ -10,11 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
+	"github.com/porchester-graph/bulkmover/internal/server/control/registrycache"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -34,6 +37,10 @@ type session struct {
 	unresolvedWriteTerm *atomic.Uint64
 	// announcementDeadline ends the announcementPeriod; zero if the loaded records need none.
 	announcementDeadline time.Time
+
+	// registries has the group IDs behind the polls' registry digests, and registryFetches the requests for missing ones.
+	registries      registrycache.Cache
+	registryFetches singleflight.Group
 
 	// writeMutex serializes transactions and is held across Store.Write. Lock it before mutex.
 	writeMutex sync.Mutex

@@ -17,10 +17,8 @@ import (
 // runRelayedPolls records the progress of the groups that only other nodes reach, until the session ends.
 func (s *session) runRelayedPolls() {
 	for notify.Sleep(s.ctx, groupPollInterval) == nil {
-		s.callDataGroups(func(ctx context.Context, target *group) {
-			if target.getLatestPoll().isAnswered {
-				return
-			}
+		isSilent := func(target *group) bool { return !target.getLatestPoll().isAnswered }
+		s.callDataGroups(isSilent, func(ctx context.Context, target *group) {
 			if status := s.fetchRelayedStatus(ctx, target); status != nil {
 				s.recorder.RecordIndirectStatus(status)
 			}

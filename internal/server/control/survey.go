@@ -110,7 +110,7 @@ func (s *session) fetchInventories(ctx context.Context, groupIDs []uint64) map[u
 		}
 		calls.Go(func() {
 			// The poller logs the errors.
-			status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true})
+			status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true, OmitsRegistryGroups: true})
 			if target.hasMissedOwnerCheck.Store(err != nil); err == nil {
 				resultMutex.Lock()
 				defer resultMutex.Unlock()

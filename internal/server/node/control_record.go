@@ -61,6 +61,7 @@ func (n *node) announceGroup(ctx context.Context) error {
 	}
 	status, err := peerServer{node: n}.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true})
 	if err == nil {
+		status.Inventory.OwnedPartitions, status.HotPartitions = nil, nil // The receiver needs only the registry's nodes.
 		_, err = recorder.AnnounceGroup(ctx, status)
 	}
 	return err

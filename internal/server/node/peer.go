@@ -48,7 +48,7 @@ func (s peerServer) GetGroupStatus(
 ) (*bulkmoverpb.GroupStatus, error) {
 	if relayed := request.RelayedGroup; relayed != nil {
 		leader := clustergrpc.NewPeerClient(s.pool.NewGroupCaller(relayed.ListAddresses()))
-		return leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{Progress: request.Progress})
+		return leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{Progress: request.Progress, OmitsRegistryGroups: true})
 	}
 	if addresses := request.Control.NewRoute().Addresses; len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
@@ -62,9 +62,7 @@ func (s peerServer) GetGroupStatus(
 	status := s.replica.DescribeGroup()
 	status.LeaderNodeId, status.Load, status.LeaderCoreCount = s.config.ID, total, uint32(s.load.coreCount)
 	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		if status.Inventory = current.GetInventory(); request.ListsOwnedPartitions {
-			current.AddInventoryDetails(status.Inventory)
-		}
+		status.Inventory = current.ReportInventory(request)
 	})
 	status.Inventory.MaxStoreCount = uint64(s.resources.StoreCount)
 	partitions := s.listOwnedPartitions()
