@@ -80,14 +80,15 @@ func BenchmarkLargeCluster(b *testing.B) {
 	}
 	lastName, lastGroupID := getLargePartition(largePartitionCount - 1)
 	measureOperation(b, "Polling", time.Second, func() {})
-	measureOperation(b, "GetStatus", time.Second, func() {
+	getStatus := func() {
 		status := mustCall(c, (*Service).GetStatus, nil)
 		_, err := proto.Marshal(status)
 		requireNoError(b, err)
 		if slices.ContainsFunc(status.Groups, func(group *bulkmoverpb.GroupStatus) bool { return group.LeaderNodeId == 0 }) {
 			b.Log("a group counts as unavailable")
 		}
-	})
+	}
+	measureOperation(b, "GetStatus", time.Second, getStatus)
 	measureOperation(b, "Lookup", 100*time.Millisecond, func() { c.requireRoute(lastName, lastGroupID, 1) })
 	measureOperation(b, "LookupMiss", 100*time.Millisecond, func() {
 		requireRefusal(c, (*Service).Lookup, &bulkmoverpb.LookupRequest{Partition: "absent"}, reasonNotFound, "")
@@ -100,5 +101,14 @@ func BenchmarkLargeCluster(b *testing.B) {
 	measureOperation(b, "LeaderChange", time.Second, func() {
 		c.log.changeLeader()
 		startMove()
+	})
+	b.Run("FullQueue", func(b *testing.B) {
+		for movedCount < 9000 {
+			name, groupID := getLargePartition(movedCount)
+			c.startMove(name, 1+groupID%largeGroupCount, &bulkmoverpb.MoveOptions{Paused: true})
+			movedCount++
+		}
+		measureOperation(b, "GetStatus", time.Second, getStatus)
+		measureOperation(b, "StartMove", 100*time.Millisecond, startMove)
 	})
 }

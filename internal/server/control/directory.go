@@ -287,6 +287,7 @@ func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, inten
 	s.entryChangedAt = time.Now()
 	delete(s.intents, s.entries[name].GetOperationId())
 	s.ranges.ReplaceEntry(s.entries[name], entry)
+	s.entryIndex.ReplaceEntry(s.entries[name], entry)
 	if entry == nil {
 		delete(s.entries, name)
 		s.recordDrop(messagepb.GetPartitionName(name))

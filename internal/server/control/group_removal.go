@@ -193,9 +193,8 @@ func (s *session) checkOwnsNothing(id uint64, force bool) error {
 	if err := s.checkDataGroup(id); err != nil {
 		return err
 	}
-	for name, entry := range s.entries {
+	for name, entry := range s.entryIndex.ListEntries(id) {
 		switch {
-		case entry.Group != id:
 		case force && s.outages.includes(id) && entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
 		case s.outages.includes(id):
 			return bulkmoverpb.NewInvalid(

@@ -177,10 +177,8 @@ func (s *session) newForgetNames(target *group) *clusterpb.ForgetNames {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	forget := &clusterpb.ForgetNames{EndedThroughId: target.record.GetLastId(), KeptCount: maxAbsentNames / 2}
-	for name, entry := range s.entries {
-		if entry.Group == target.id {
-			forget.OpenNames = append(forget.OpenNames, name)
-		}
+	for name := range s.entryIndex.ListEntries(target.id) {
+		forget.OpenNames = append(forget.OpenNames, name)
 	}
 	for _, record := range s.listMovesOfGroup(target.id) {
 		forget.OpenNames = append(forget.OpenNames, record.Move.Partition)

@@ -37,30 +37,3 @@ func TestPartitionListSelectsNamesAndFailsUnlessUnavailableGroupsAreAllowed(t *t
 		return listed[0].UnavailableReason != "" && listed[1].LogicalBytes == fakeLogicalBytes
 	})
 }
-
-func TestLeaderOffersEvenOutTheHosts(t *testing.T) {
-	var groups []*bulkmoverpb.GroupStatus
-	for id := range uint64(7) {
-		group := &bulkmoverpb.GroupStatus{Id: id, LeaderNodeId: 1}
-		for index, host := range []string{"a", "b", "c"} {
-			group.Nodes = append(group.Nodes, &bulkmoverpb.NodeStatus{
-				Id: uint64(index + 1), Address: fmt.Sprintf("%s:%d", host, 7001+id), Voter: true, Current: true,
-			})
-		}
-		groups = append(groups, group)
-	}
-	groups[1].Nodes[2].Current = false
-	groups[2].Nodes[1].SlowReason = "steal_time"
-	isExcluded, offerCount := map[uint64]bool{0: true}, 0
-	for offer := selectLeaderOffer(groups, isExcluded); offer != nil; offer = selectLeaderOffer(groups, isExcluded) {
-		groups[offer.Group].LeaderNodeId = offer.NodeId
-		if offerCount++; offerCount > 4 {
-			t.Fatal("there are more than the 4 necessary handovers")
-		}
-	}
-	var leaderIDs []uint64
-	for _, group := range groups {
-		leaderIDs = append(leaderIDs, group.LeaderNodeId)
-	}
-	requireEqual(t, "the leaders", fmt.Sprint(leaderIDs), "[1 1 3 2 2 3 1]")
-}

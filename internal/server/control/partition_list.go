@@ -12,7 +12,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -64,23 +63,21 @@ func (s *Service) ListPartitions(
 func (s *session) selectEntries(request *bulkmoverpb.ListPartitionsRequest) map[*group][]*clusterpb.DirectoryEntry {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	selected := map[string][]*clusterpb.DirectoryEntry{}
-	for _, entry := range s.entries {
-		name := messagepb.GetPartitionName(entry.Name)
-		if entry.State != clusterpb.DirectoryEntry_STATE_CREATING && name >= request.GetStartName() {
-			selected[name] = append(selected[name], entry)
+	records, entriesByOwner, partitionCount := s.getRecordsView(), map[*group][]*clusterpb.DirectoryEntry{}, 0
+	for name := range s.entryIndex.ListPartitions(request.GetStartName()) {
+		entries := slices.DeleteFunc(records.ListEntries(name),
+			func(entry *clusterpb.DirectoryEntry) bool {
+				return entry.State == clusterpb.DirectoryEntry_STATE_CREATING
+			})
+		if len(entries) == 0 {
+			continue
 		}
-	}
-	names := slices.Collect(maps.Keys(selected))
-	if maxCount := int(request.GetMaxCount()); maxCount > 0 && len(names) > maxCount {
-		slices.Sort(names)
-		names = names[:maxCount]
-	}
-	entriesByOwner := map[*group][]*clusterpb.DirectoryEntry{}
-	for _, name := range names {
-		for _, entry := range selected[name] {
+		for _, entry := range entries {
 			owner := s.groups[entry.Group]
 			entriesByOwner[owner] = append(entriesByOwner[owner], entry)
+		}
+		if partitionCount++; partitionCount == int(request.GetMaxCount()) {
+			break
 		}
 	}
 	return entriesByOwner

@@ -17,11 +17,9 @@ import (
 // reserveUnconfirmedNames moves the entries of the group of removed, which is in changes, to its reserved names.
 // It requires mutex.
 func (s *session) reserveUnconfirmedNames(changes *changeSet, removed *clusterpb.GroupRecord) {
-	for name, entry := range s.entries {
-		if entry.Group == removed.Id {
-			changes.Entries[name], removed.ReservedNames = nil, append(removed.ReservedNames, name)
-			s.releaseSources(changes, name)
-		}
+	for name := range s.entryIndex.ListEntries(removed.Id) {
+		changes.Entries[name], removed.ReservedNames = nil, append(removed.ReservedNames, name)
+		s.releaseSources(changes, name)
 	}
 }
 

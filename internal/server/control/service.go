@@ -28,6 +28,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/audit"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/control/leaderbalance"
 )
 
 const (
@@ -136,7 +137,8 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 	s.session.Store(current)
 	current.workers.Go(current.recordHistory)
 	current.workers.Go(current.watchOutages)
-	current.workers.Go(current.balanceLeaders)
+	balancer := leaderbalance.Balancer{ListGroups: current.listLeaderPlacement, OfferLeadership: current.offerLeadership}
+	current.workers.Go(func() { balancer.Run(current.ctx) })
 	current.workers.Go(current.runOwnerChecks)
 	current.workers.Go(current.runRelayedPolls)
 	current.workers.Go(current.runRegistryUpdates)

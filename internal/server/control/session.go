@@ -16,6 +16,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/entryindex"
 	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/control/registrycache"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
@@ -59,6 +60,8 @@ type session struct {
 	entries       map[string]*clusterpb.DirectoryEntry
 	ranges        ownership.RangeIndex
 	moves         map[uint64]*clusterpb.MoveRecord
+	// entryIndex indexes entries.
+	entryIndex *entryindex.Index
 	// entryChangedAt is when any entry last changed.
 	entryChangedAt time.Time
 	// openMoveIDs lists the queued and running moves, in ascending order. endedMoveIDs lists the others
@@ -103,6 +106,7 @@ func newSession(ctx context.Context, config Config, term uint64) *session {
 		reservedNames:         map[uint64][]string{},
 		entries:               map[string]*clusterpb.DirectoryEntry{},
 		ranges:                ownership.RangeIndex{},
+		entryIndex:            entryindex.New(),
 		moves:                 map[uint64]*clusterpb.MoveRecord{},
 		openMoveIDByPartition: map[string]uint64{},
 		moveIDByRequestID:     map[string]uint64{},
@@ -260,8 +264,8 @@ func (s *session) applyChanges(changes *changeSet) {
 	for _, record := range changes.Groups {
 		s.applyGroup(record)
 	}
-	for name, entry := range changes.Entries {
-		s.applyEntry(name, entry, changes.intents[name])
+	for _, name := range slices.Sorted(maps.Keys(changes.Entries)) {
+		s.applyEntry(name, changes.Entries[name], changes.intents[name])
 	}
 	for _, id := range slices.Sorted(maps.Keys(changes.Moves)) {
 		s.applyMove(id, changes.Moves[id])

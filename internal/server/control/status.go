@@ -75,15 +75,10 @@ func describeLeaderlessNode(
 }
 
 // countPartitions returns the number of partitions that the directory assigns to a group.
-func (s *session) countPartitions(groupID uint64) (count uint64) {
+func (s *session) countPartitions(groupID uint64) uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for _, entry := range s.entries {
-		if entry.Group == groupID {
-			count++
-		}
-	}
-	return count
+	return uint64(s.entryIndex.CountEntries(groupID))
 }
 
 // addMissingPartitions adds a conflict to the status of each group that has fewer partitions than the directory
@@ -91,14 +86,14 @@ func (s *session) countPartitions(groupID uint64) (count uint64) {
 func (s *session) addMissingPartitions(statuses []*bulkmoverpb.GroupStatus, groups []*group, polls []groupPoll) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	expectedCounts := map[uint64]uint64{}
-	for name, entry := range s.entries {
-		if entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE && s.openMoveIDByPartition[name] == 0 {
-			expectedCounts[entry.Group]++
+	movingCounts := map[uint64]int{}
+	for name := range s.openMoveIDByPartition {
+		if entry := s.entries[name]; entry != nil && entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE {
+			movingCounts[entry.Group]++
 		}
 	}
 	for index, target := range groups {
-		poll, expectedCount := polls[index], expectedCounts[target.id]
+		poll, expectedCount := polls[index], uint64(s.entryIndex.CountActiveEntries(target.id)-movingCounts[target.id])
 		if poll.isAnswered && poll.startTime.After(target.assignedAt) && poll.status.PartitionCount < expectedCount {
 			statuses[index] = proto.CloneOf(statuses[index])
 			statuses[index].Conflicts = append(statuses[index].Conflicts, fmt.Sprintf(

@@ -24,7 +24,7 @@ const (
 	imminentEndSeconds        = 3
 	imminentEndBytes          = 64 << 20
 	maxProgressPollsPerSecond = 200
-	// The completed moves whose source must still keep its copy share maxKeptCopyPollsPerSecond.
+	// The completed moves whose source still keeps its copy share maxKeptCopyPollsPerSecond.
 	maxKeptCopyPollsPerSecond = 50
 )
 
@@ -123,8 +123,9 @@ func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRe
 	switch {
 	case ownership.HasEnded(record) && !slices.ContainsFunc(tracker.replicas, (*bulkmoverpb.MoveProgress_Replica).IsLagging):
 		keptUntil := time.UnixMilli(record.Move.EndedUnixMs + int64(min(options.GetKeepSourceMs(), 1<<60)))
-		return max(min(time.Duration(len(s.trackers))*time.Second/maxKeptCopyPollsPerSecond, time.Until(keptUntil)),
-			maxMovePollInterval)
+		// The release is due then, unless the read-back is unfinished, which can take hours.
+		expectedWait := max(time.Until(keptUntil), time.Since(keptUntil)/10)
+		return max(min(time.Duration(len(s.trackers))*time.Second/maxKeptCopyPollsPerSecond, expectedWait), maxMovePollInterval)
 	case ownership.IsRunning(record) && (options.Paused || options.HoldCutover || isEndDistant(tracker.progress)):
 		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval),
 			maxMovePollInterval)
