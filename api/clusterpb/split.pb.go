@@ -180,8 +180,10 @@ type SplitPartition struct {
 	UpperMillionths uint32 `protobuf:"varint,9,opt,name=upper_millionths,json=upperMillionths,proto3" json:"upper_millionths,omitempty"`
 	// As in CreatePartition.
 	OriginStartId uint64 `protobuf:"varint,10,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless it is 0, the command is rejected if another creation, split or move has made the group the partition's owner.
+	ParentOperationId uint64 `protobuf:"varint,340,opt,name=parent_operation_id,json=parentOperationId,proto3" json:"parent_operation_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SplitPartition) Reset() {
@@ -280,6 +282,13 @@ func (x *SplitPartition) GetUpperMillionths() uint32 {
 func (x *SplitPartition) GetOriginStartId() uint64 {
 	if x != nil {
 		return x.OriginStartId
+	}
+	return 0
+}
+
+func (x *SplitPartition) GetParentOperationId() uint64 {
+	if x != nil {
+		return x.ParentOperationId
 	}
 	return 0
 }
@@ -541,7 +550,7 @@ const file_clusterpb_split_proto_rawDesc = "" +
 	"\bAncestor\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1f\n" +
 	"\vsplit_index\x18\x02 \x01(\x04R\n" +
-	"splitIndex\"\xeb\x02\n" +
+	"splitIndex\"\x9c\x03\n" +
 	"\x0eSplitPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x10\n" +
@@ -553,7 +562,8 @@ const file_clusterpb_split_proto_rawDesc = "" +
 	"\x0fmax_store_count\x18\b \x01(\x04R\rmaxStoreCount\x12)\n" +
 	"\x10upper_millionths\x18\t \x01(\rR\x0fupperMillionths\x12&\n" +
 	"\x0forigin_start_id\x18\n" +
-	" \x01(\x04R\roriginStartId\"\x80\x01\n" +
+	" \x01(\x04R\roriginStartId\x12/\n" +
+	"\x13parent_operation_id\x18\xd4\x02 \x01(\x04R\x11parentOperationId\"\x80\x01\n" +
 	"\x0fSetAtomicPrefix\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12?\n" +

@@ -842,6 +842,8 @@ type GroupInventory struct {
 	LastTerm uint64 `protobuf:"varint,252,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// A hash of the IDs of the registry's data groups, which the control group's polls and the cluster's status omit.
 	RegistryDigest uint64 `protobuf:"fixed64,253,opt,name=registry_digest,json=registryDigest,proto3" json:"registry_digest,omitempty"`
+	// The bounds of each copy in incoming_move_ids that lacks some keys. Present only with owned_partitions.
+	IncomingBounds map[string]*RangeBounds `protobuf:"bytes,340,rep,name=incoming_bounds,json=incomingBounds,proto3" json:"incoming_bounds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -993,6 +995,13 @@ func (x *GroupInventory) GetRegistryDigest() uint64 {
 		return x.RegistryDigest
 	}
 	return 0
+}
+
+func (x *GroupInventory) GetIncomingBounds() map[string]*RangeBounds {
+	if x != nil {
+		return x.IncomingBounds
+	}
+	return nil
 }
 
 // GroupRegistry is the copy of the cluster's list of groups that each data group stores. It tells a control group with
@@ -4100,7 +4109,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[49]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4112,7 +4121,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[49]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4125,7 +4134,7 @@ func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInventory_OwnedPartition.ProtoReflect.Descriptor instead.
 func (*GroupInventory_OwnedPartition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10, 2}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *GroupInventory_OwnedPartition) GetOperationId() uint64 {
@@ -4158,7 +4167,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4179,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4216,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4228,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4286,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4289,7 +4298,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4395,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
 	"\tconflicts\x18\x15 \x03(\tR\tconflicts\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xbf\t\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xf9\n" +
+	"\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -4406,13 +4416,17 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x10control_start_id\x18\xfa\x01 \x01(\x06R\x0econtrolStartId\x12C\n" +
 	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x12\x1c\n" +
 	"\tlast_term\x18\xfc\x01 \x01(\x04R\blastTerm\x12(\n" +
-	"\x0fregistry_digest\x18\xfd\x01 \x01(\x06R\x0eregistryDigest\x1aB\n" +
+	"\x0fregistry_digest\x18\xfd\x01 \x01(\x06R\x0eregistryDigest\x12Z\n" +
+	"\x0fincoming_bounds\x18\xd4\x02 \x03(\v20.bulkmover.v1.GroupInventory.IncomingBoundsEntryR\x0eincomingBounds\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +
 	"\x14OwnedPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12A\n" +
-	"\x05value\x18\x02 \x01(\v2+.bulkmover.v1.GroupInventory.OwnedPartitionR\x05value:\x028\x01\x1a}\n" +
+	"\x05value\x18\x02 \x01(\v2+.bulkmover.v1.GroupInventory.OwnedPartitionR\x05value:\x028\x01\x1a\\\n" +
+	"\x13IncomingBoundsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x05value:\x028\x01\x1a}\n" +
 	"\x0eOwnedPartition\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x04R\voperationId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -4785,7 +4799,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(UpdateRestoreRequest_Action)(0),      // 1: bulkmover.v1.UpdateRestoreRequest.Action
@@ -4838,21 +4852,22 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*RecordBackupRequest)(nil),           // 48: bulkmover.v1.RecordBackupRequest
 	nil,                                   // 49: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
 	nil,                                   // 50: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 51: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 52: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 53: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 54: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 55: bulkmover.v1.MoveProgress.Replica
-	(*RangeBounds)(nil),                   // 56: bulkmover.v1.RangeBounds
-	(*AtomicPrefix)(nil),                  // 57: bulkmover.v1.AtomicPrefix
-	(*SetAtomicPrefixRequest)(nil),        // 58: bulkmover.v1.SetAtomicPrefixRequest
-	(*SampleKeysRequest)(nil),             // 59: bulkmover.v1.SampleKeysRequest
-	(*PlanSplitRequest)(nil),              // 60: bulkmover.v1.PlanSplitRequest
-	(*SplitPartitionRequest)(nil),         // 61: bulkmover.v1.SplitPartitionRequest
-	(*Route)(nil),                         // 62: bulkmover.v1.Route
-	(*ListRangesResponse)(nil),            // 63: bulkmover.v1.ListRangesResponse
-	(*KeySample)(nil),                     // 64: bulkmover.v1.KeySample
-	(*SplitPlan)(nil),                     // 65: bulkmover.v1.SplitPlan
+	nil,                                   // 51: bulkmover.v1.GroupInventory.IncomingBoundsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 52: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 53: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 54: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 55: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 56: bulkmover.v1.MoveProgress.Replica
+	(*RangeBounds)(nil),                   // 57: bulkmover.v1.RangeBounds
+	(*AtomicPrefix)(nil),                  // 58: bulkmover.v1.AtomicPrefix
+	(*SetAtomicPrefixRequest)(nil),        // 59: bulkmover.v1.SetAtomicPrefixRequest
+	(*SampleKeysRequest)(nil),             // 60: bulkmover.v1.SampleKeysRequest
+	(*PlanSplitRequest)(nil),              // 61: bulkmover.v1.PlanSplitRequest
+	(*SplitPartitionRequest)(nil),         // 62: bulkmover.v1.SplitPartitionRequest
+	(*Route)(nil),                         // 63: bulkmover.v1.Route
+	(*ListRangesResponse)(nil),            // 64: bulkmover.v1.ListRangesResponse
+	(*KeySample)(nil),                     // 65: bulkmover.v1.KeySample
+	(*SplitPlan)(nil),                     // 66: bulkmover.v1.SplitPlan
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	11, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -4867,107 +4882,109 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	50, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
 	13, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
 	43, // 11: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
-	33, // 12: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	52, // 13: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
-	17, // 14: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	16, // 15: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
-	15, // 16: bulkmover.v1.NodeStatus.waiting_log:type_name -> bulkmover.v1.WaitingLog
-	18, // 17: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	56, // 18: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
-	57, // 19: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	19, // 20: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
-	19, // 21: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	54, // 22: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	24, // 23: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
-	56, // 24: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
-	0,  // 25: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	55, // 26: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	25, // 27: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	26, // 28: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	56, // 29: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
-	25, // 30: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	27, // 31: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	33, // 32: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	33, // 33: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	57, // 34: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	44, // 35: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
-	1,  // 36: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
-	33, // 37: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
-	51, // 38: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	56, // 39: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
-	53, // 40: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	33, // 41: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	4,  // 42: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	4,  // 43: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
-	2,  // 44: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	5,  // 45: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	2,  // 46: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	8,  // 47: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	20, // 48: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	21, // 49: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	22, // 50: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	21, // 51: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	35, // 52: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	21, // 53: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	58, // 54: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
-	59, // 55: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
-	60, // 56: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
-	61, // 57: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
-	45, // 58: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
-	46, // 59: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
-	48, // 60: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
-	28, // 61: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	28, // 62: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
-	29, // 63: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	30, // 64: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	32, // 65: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	29, // 66: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	34, // 67: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	36, // 68: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	39, // 69: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	37, // 70: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	38, // 71: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	40, // 72: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	41, // 73: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	42, // 74: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	62, // 75: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	63, // 76: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
-	62, // 77: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	6,  // 78: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	3,  // 79: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	9,  // 80: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	19, // 81: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	19, // 82: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	23, // 83: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	2,  // 84: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	2,  // 85: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	24, // 86: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	19, // 87: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
-	64, // 88: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
-	65, // 89: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
-	19, // 90: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
-	47, // 91: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
-	47, // 92: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
-	2,  // 93: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
-	27, // 94: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	27, // 95: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
-	27, // 96: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	31, // 97: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	27, // 98: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	27, // 99: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	11, // 100: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	11, // 101: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	2,  // 102: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	11, // 103: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	11, // 104: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	11, // 105: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	11, // 106: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	11, // 107: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	75, // [75:108] is the sub-list for method output_type
-	42, // [42:75] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	51, // 12: bulkmover.v1.GroupInventory.incoming_bounds:type_name -> bulkmover.v1.GroupInventory.IncomingBoundsEntry
+	33, // 13: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
+	53, // 14: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	17, // 15: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	16, // 16: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
+	15, // 17: bulkmover.v1.NodeStatus.waiting_log:type_name -> bulkmover.v1.WaitingLog
+	18, // 18: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	57, // 19: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
+	58, // 20: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	19, // 21: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
+	19, // 22: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	55, // 23: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	24, // 24: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
+	57, // 25: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
+	0,  // 26: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	56, // 27: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	25, // 28: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	26, // 29: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	57, // 30: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
+	25, // 31: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	27, // 32: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	33, // 33: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	33, // 34: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	58, // 35: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	44, // 36: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
+	1,  // 37: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
+	33, // 38: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
+	52, // 39: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	57, // 40: bulkmover.v1.GroupInventory.IncomingBoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
+	57, // 41: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
+	54, // 42: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	33, // 43: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	4,  // 44: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	4,  // 45: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
+	2,  // 46: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	5,  // 47: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	2,  // 48: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	8,  // 49: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	20, // 50: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	21, // 51: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	22, // 52: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	21, // 53: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	35, // 54: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	21, // 55: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	59, // 56: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
+	60, // 57: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
+	61, // 58: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
+	62, // 59: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
+	45, // 60: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
+	46, // 61: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
+	48, // 62: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
+	28, // 63: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	28, // 64: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
+	29, // 65: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	30, // 66: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	32, // 67: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	29, // 68: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	34, // 69: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	36, // 70: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	39, // 71: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	37, // 72: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	38, // 73: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	40, // 74: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	41, // 75: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	42, // 76: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	63, // 77: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	64, // 78: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
+	63, // 79: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	6,  // 80: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	3,  // 81: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	9,  // 82: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	19, // 83: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	19, // 84: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	23, // 85: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	2,  // 86: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	2,  // 87: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	24, // 88: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	19, // 89: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
+	65, // 90: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
+	66, // 91: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
+	19, // 92: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
+	47, // 93: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
+	47, // 94: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
+	2,  // 95: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
+	27, // 96: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	27, // 97: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
+	27, // 98: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	31, // 99: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	27, // 100: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	27, // 101: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	11, // 102: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	11, // 103: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	2,  // 104: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	11, // 105: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	11, // 106: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	11, // 107: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	11, // 108: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	11, // 109: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	77, // [77:110] is the sub-list for method output_type
+	44, // [44:77] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -4985,7 +5002,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
@@ -66,6 +67,12 @@ func (c *Catalog) ReportInventory(request *clusterpb.GetGroupStatusRequest) *mes
 // AddInventoryDetails adds the owned partitions and the outgoing moves to inventory.
 func (c *Catalog) AddInventoryDetails(inventory *messagepb.GroupInventory) {
 	inventory.OwnedPartitions = c.GetOwnedPartitions()
+	inventory.IncomingBounds = map[string]*messagepb.RangeBounds{}
+	for name := range inventory.IncomingMoveIds {
+		if bounds := c.state.Stores[c.state.Partitions[name].GetStoreId()].GetRange().GetBounds(); bounds != nil {
+			inventory.IncomingBounds[name] = proto.CloneOf(bounds)
+		}
+	}
 	inventory.OutgoingMoveIds = slices.Sorted(maps.Keys(c.state.Moves))
 }
 

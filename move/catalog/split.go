@@ -50,6 +50,8 @@ func (c *Catalog) checkSplit(command *clusterpb.SplitPartition) error {
 	switch bounds := declared.GetBounds(); {
 	case !IsOwned(record):
 		return messagepb.NewInvalid("this group does not own partition %q", name)
+	case command.ParentOperationId != 0 && command.ParentOperationId != getOwningOperationID(record):
+		return messagepb.NewInvalid("this group does not own partition %q through operation %d", name, command.ParentOperationId)
 	case command.Id <= upper.GetHighestId() || !command.IsReplay && command.Id <= c.getHighestID(command.UpperPartition):
 		return messagepb.NewInvalid("split %d of partition %q has ended", command.Id, name)
 	case command.UpperPartition == "" || upper.GetState() != Absent || c.state.Stores[command.Id] != nil:

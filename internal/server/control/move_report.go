@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -25,6 +26,16 @@ func (r *reconciliation) fetchReport(ctx context.Context, kind ownership.ReadKin
 	case ownership.ReadOwner:
 		if _, err := r.describePartition(ctx, name); err != nil {
 			return nil, err
+		}
+		for _, part := range inspectRecords(r.session, func(records *ownership.Records) []*clusterpb.DirectoryEntry {
+			return records.ListOverlappingRanges(messagepb.GetPartitionName(name), r.record.Move.Bounds)
+		}) {
+			if part.Name == name {
+				continue
+			}
+			if _, err := r.describePartition(ctx, part.Name); err != nil {
+				return nil, err
+			}
 		}
 		return &ownership.Report{}, nil
 	}

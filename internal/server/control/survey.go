@@ -31,14 +31,14 @@ type claimCache struct {
 	versions map[uint64]ownershipVersion
 }
 
-// runOwnerChecks compares the groups that claim the same key. It lists a group's partitions only if a poll shows that
+// runOwnerChecks compares the groups that claim the same key, or that have lost a split. It lists a group's partitions only if a poll shows that
 // they have changed. Only its goroutine completes forced recoveries while the records are old, so no group starts to
 // serve between a comparison and the commands that follow from it.
 func (s *session) runOwnerChecks() {
 	cache := &claimCache{versions: map[uint64]ownershipVersion{}}
 	for notify.Sleep(s.ctx, groupPollInterval) == nil {
 		s.refreshClaims(cache)
-		groupIDs := cache.index.ListConflictingGroups()
+		groupIDs := inspectRecords(s, cache.index.ListGroupsToCompare)
 		if allIDs := s.listGroupsIfOldRecordsAreAwaited(); len(allIDs) > 0 {
 			groupIDs = allIDs
 		}

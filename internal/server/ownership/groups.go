@@ -28,11 +28,12 @@ func (d *decision) reconcileGroups() Actions {
 		waitingIDs = append(waitingIDs, id)
 	}
 	switch {
+	case d.replayLostSplits(survey):
 	case len(waitingIDs) > 0 && len(d.groupIDs) == 1 && d.AreConfirmed():
 		d.recoverFromDirectory(waitingIDs[0], survey[waitingIDs[0]])
 	case len(waitingIDs) > 0 && d.IsOld && len(d.groupIDs) >= len(d.Groups.ListGroupIDs()):
 		d.recoverFromGroups(waitingIDs)
-	case len(d.groupIDs) > 1 && slices.ContainsFunc(groupByOverlap(survey.listClaims()), hasConflict):
+	case (len(d.groupIDs) > 1 || len(waitingIDs) == 0) && slices.ContainsFunc(groupByOverlap(survey.listClaims()), hasConflict):
 		return d.resolveConflicts()
 	}
 	return Actions{}

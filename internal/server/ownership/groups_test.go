@@ -164,3 +164,27 @@ func TestClaimIndexNamesExactlyTheGroupsWithOverlaps(t *testing.T) {
 		}
 	}
 }
+
+// No group claims the upper part between the commit of its move and its activation, and old records know neither it nor the split.
+func TestRestoredParentYieldsToTheMoveOfItsUpperPart(t *testing.T) {
+	t.Parallel()
+	upperName := messagepb.FormatRangeName("p", []byte("m"))
+	for sourceID, expectedPurpose := range map[uint64]string{1: "revoke", 2: "quarantine"} {
+		c := newControl(1)
+		c.assignClaims(newClaim(1, "p", "", "", 1))
+		c.IsOld, c.groups[1].History.RestoreCount, c.groups[1].IsRecovering = true, 1, true
+		survey := Survey{}
+		for _, id := range groupIDs {
+			survey[id] = &Inventory{History: History{Incarnation: 1}, IsChecked: true}
+		}
+		survey[1].Claims, survey[sourceID].OutgoingMoveIDs = []Claim{newClaim(1, "p", "", "", 1)}, []uint64{4}
+		survey[3].IncomingMoveIDs = map[string]uint64{upperName: 4}
+		survey[3].IncomingBounds = map[string]*messagepb.RangeBounds{upperName: {StartKey: []byte("m")}}
+		round := NewGroupRound(&c.Records, groupIDs)
+		round.RecordSurvey(survey)
+		round.RecordSurvey(survey)
+		if actions, _ := Reconcile(&c.Records, round); len(actions.Proposals) != 1 || actions.Proposals[0].key.purpose != expectedPurpose {
+			t.Errorf("with source %d the proposals are %v; expected one to %s", sourceID, actions.Proposals, expectedPurpose)
+		}
+	}
+}

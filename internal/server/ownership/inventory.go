@@ -62,6 +62,8 @@ type Inventory struct {
 	SuspendedNames     []string
 	// IncomingMoveIDs has, by name, each move that has begun a copy here, and is not activated.
 	IncomingMoveIDs map[string]uint64
+	// IncomingBounds has the bounds of those copies that lack some keys.
+	IncomingBounds map[string]*messagepb.RangeBounds
 	// OutgoingMoveIDs has each unfinished move out of the group, and each name's latest one.
 	OutgoingMoveIDs []uint64
 	// Claims is in order of name.
@@ -74,6 +76,7 @@ func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 		History: History{status.Incarnation, status.RestoreCount}, IsChecked: isChecked,
 		HighestOperationID: status.Inventory.GetHighestOperationId(), SuspendedNames: status.Inventory.GetSuspendedPartitions(),
 		IncomingMoveIDs: status.Inventory.GetIncomingMoveIds(), OutgoingMoveIDs: status.Inventory.GetOutgoingMoveIds(),
+		IncomingBounds: status.Inventory.GetIncomingBounds(),
 	}
 	for name, owned := range status.Inventory.GetOwnedPartitions() {
 		inventory.Claims = append(inventory.Claims, Claim{
@@ -93,21 +96,31 @@ func (i *Inventory) hasClaim(claim Claim) bool {
 	return isFound && i.Claims[index].equals(claim)
 }
 
+// listIncomingNames returns, in order, the names of the incoming copies that have a key of claim.
+func (i *Inventory) listIncomingNames(claim Claim) (names []string) {
+	for name := range i.IncomingMoveIDs {
+		if claim.overlaps(Claim{Partition: messagepb.GetPartitionName(name), Bounds: toKeyRange(i.IncomingBounds[name])}) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Survey has the Inventory of each group that has answered, by ID. A move between two of its reads shows two owners as
 // well, so only the claims that are in two consecutive surveys are known to have held at the same time.
 type Survey map[uint64]*Inventory
 
-// hasLaterMove reports whether two other groups have a move of the name of claim that is later than its operation.
-// Neither of them claims the name between that move's commit and its activation.
+// hasLaterMove reports whether two other groups have a move of keys of claim that is later than its operation.
+// Neither of them claims those keys between that move's commit and its activation.
 func (s Survey) hasLaterMove(claim Claim) bool {
 	for _, destination := range s {
-		moveID := destination.IncomingMoveIDs[claim.Name]
-		if moveID <= claim.OperationID {
-			continue
-		}
-		for sourceID, source := range s {
-			if sourceID != claim.GroupID && slices.Contains(source.OutgoingMoveIDs, moveID) {
-				return true
+		for _, name := range destination.listIncomingNames(claim) {
+			moveID := destination.IncomingMoveIDs[name]
+			for sourceID, source := range s {
+				if moveID > claim.OperationID && sourceID != claim.GroupID && slices.Contains(source.OutgoingMoveIDs, moveID) {
+					return true
+				}
 			}
 		}
 	}

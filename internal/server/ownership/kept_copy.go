@@ -1,7 +1,10 @@
 package ownership
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -16,11 +19,19 @@ func (d *decision) reconcileKeptCopy(outgoing *clusterpb.OutgoingMove) Actions {
 	if entry := d.Entries[d.move.Move.Partition]; outgoing == nil && entry.GetCompletedMoveId() == d.move.Move.Id {
 		source := d.readReport(ReadSource)
 		if source == nil || catalog.IsOwned(source.Partition) || catalog.IsAwaitingActivation(source.Partition) ||
-			catalog.GetRedirectEpoch(source.Partition) == entry.Epoch {
+			isRedirectOfMove(source.Partition, d.move.Move, entry) {
 			return Actions{}
 		}
 	}
 	return editMove(d.move, func(edited *clusterpb.MoveRecord) { edited.Move.Progress.SourceRetained = false })
+}
+
+// isRedirectOfMove reports whether record still has the redirect that move, the latest of entry, has left. Each split since
+// has raised the epoch of entry.
+func isRedirectOfMove(record *clusterpb.PartitionRecord, move *messagepb.Move, entry *clusterpb.DirectoryEntry) bool {
+	epoch := catalog.GetRedirectEpoch(record)
+	return epoch == entry.Epoch ||
+		epoch != 0 && epoch < entry.Epoch && record.HighestId >= move.Id && !proto.Equal(entry.Bounds, move.Bounds)
 }
 
 // releaseForgottenCopy releases the kept copy if its partition has since been dropped or is served elsewhere. The
@@ -29,6 +40,11 @@ func (d *decision) releaseForgottenCopy() {
 	move := d.move.Move
 	if !d.isCopyObsolete(move.DestinationGroup, move.Partition, move.Id) || !d.Groups.GetGroup(move.DestinationGroup).IsAnswering {
 		return
+	}
+	for _, part := range d.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds) {
+		if part.Name != move.Partition && part.Group == move.DestinationGroup && !IsDroppedSince(d.Entries[move.Partition], move) {
+			return // A split has left that part at the destination.
+		}
 	}
 	destination := d.readReport(ReadDestinationReplica)
 	if destination == nil || destination.Partition.GetHighestId() > move.Id || destination.Partition.GetIncoming().GetId() == move.Id {

@@ -2,16 +2,18 @@ package ownership
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // oracle is what the checks know beyond the state of the cluster. No restore changes it.
 type oracle struct {
-	// names has the name of each lineage, and latestWrites its latest acknowledged write.
+	// names has the name of each lineage, and latestWrites its latest acknowledged writes.
 	names        map[int]string
-	latestWrites map[int]int
+	latestWrites map[int]keyWrites
 	// lostAt has, by lineage, the latest step at which a fault has replaced a disk with a copy of it.
 	lostAt map[int]int
 	// givenUpAt has, by name, the step of the latest drop or creation. Each gives up all earlier lineages.
@@ -21,11 +23,13 @@ type oracle struct {
 	// hasReusedID means that restored records can give an ID another meaning than a group does. It is such a fault,
 	// and only cluster version 4 has it.
 	hasReusedID bool
-	violation   string
+	// hasRejectedReplay means that a group can have to quarantine a part of a range that it should keep.
+	hasRejectedReplay bool
+	violation         string
 }
 
 func newOracle() oracle {
-	return oracle{names: map[int]string{}, latestWrites: map[int]int{}, lostAt: map[int]int{}, givenUpAt: map[string]int{}}
+	return oracle{names: map[int]string{}, latestWrites: map[int]keyWrites{}, lostAt: map[int]int{}, givenUpAt: map[string]int{}}
 }
 
 func (s *simulation) reportViolation(format string, arguments ...any) {
@@ -49,16 +53,16 @@ func (s *simulation) noteUnnoticedFaults(sent message) {
 
 func (s *simulation) listServingGroups(name string) (ids []uint64) {
 	for _, g := range s.groups[1:] {
-		if g.getServedStore(name) != 0 {
+		for range g.listServingRanges(name) {
 			ids = append(ids, g.id)
 		}
 	}
 	return ids
 }
 
-// checkOwners requires at most one serving owner of each partition.
+// checkOwners requires at most one serving owner of each key.
 func (s *simulation) checkOwners() {
-	for _, name := range partitionNames {
+	for _, name := range s.keyNames {
 		if ids := s.listServingGroups(name); len(ids) > 1 && s.hasUnnoticedFault {
 			s.events[eventTwoOwners]++
 		} else if len(ids) > 1 {
@@ -69,20 +73,22 @@ func (s *simulation) checkOwners() {
 
 // writeRecord writes to name at g, and requires that the store has every earlier write that no fault can have destroyed.
 func (s *simulation) writeRecord(g *simulatedGroup, name string) {
-	if g.getServedStore(name) == 0 {
+	rangeNames, keyIndex := g.listServingRanges(name), splitKeyIndexes[name]
+	if len(rangeNames) == 0 {
 		return
 	}
 	g.index++
-	effect, err := g.catalog.Apply(g.index, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{Partition: name}}})
+	effect, err := g.catalog.Apply(g.index, &clusterpb.Command{Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{Partition: rangeNames[0]}}})
 	if err != nil {
 		return
 	}
 	content := g.stores[effect.StoreID]
-	if latest := s.latestWrites[content.lineage]; content.lastWrite < latest && s.lostAt[content.lineage] < latest && !s.hasUnnoticedFault {
+	latestWrites := s.latestWrites[content.lineage]
+	if latest := latestWrites[keyIndex]; content.lastWrites[keyIndex] < latest && s.lostAt[content.lineage] < latest && !s.hasUnnoticedFault {
 		s.reportViolation("lost write: group %d serves partition %q without write %d", g.id, name, latest)
 	}
-	content.lastWrite, s.latestWrites[content.lineage] = s.step, s.step
-	g.stores[effect.StoreID] = content
+	content.lastWrites[keyIndex], latestWrites[keyIndex] = s.step, s.step
+	g.stores[effect.StoreID], s.latestWrites[content.lineage] = content, latestWrites
 	s.logStep("group %d writes to %q", g.id, name)
 }
 
@@ -95,7 +101,7 @@ func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned,
 	case wasQuarantined && sent.command.GetDropPartition() == nil:
 		s.reportViolation("deleted copy: {%v} has deleted the quarantined copy of partition %q from group %d", sent.command, name, sent.groupID)
 	case isUnprotected:
-	case isRecovery && wasOwned && removed.lastWrite != removed.lineage:
+	case isRecovery && wasOwned && removed.lastWrites != keyWrites{}:
 		s.reportViolation("deleted copy: a forced recovery has deleted partition %q from group %d", name, sent.groupID)
 	case s.givenUpAt[name] > removed.lineage:
 		s.lostAt[removed.lineage] = s.step // A restore of every disk can bring an earlier version back.
@@ -103,15 +109,17 @@ func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned,
 	case s.lostAt[removed.lineage] >= sent.evidenceStep: // The other copy was destroyed after the decision.
 	case sent.senderID != 0 && sent.command.GetReleaseSource() != nil: // The partition has been read back, or has moved on.
 	case sent.senderID != 0 && s.hasUnnoticedFault: // The source that aborts can serve an earlier partition of this name.
-	case !s.hasCompleteCopy(removed.lineage):
+	case slices.ContainsFunc(splitKeys[:], func(key string) bool {
+		return removed.bounds.ContainsKey([]byte(key)) && !s.hasCompleteCopy(removed.lineage, key)
+	}):
 		s.reportViolation("deleted copy: group %d has deleted the only copy of partition %q", sent.groupID, name)
 	}
 }
 
-func (s *simulation) hasCompleteCopy(lineage int) bool {
+func (s *simulation) hasCompleteCopy(lineage int, key string) bool {
 	for _, g := range s.groups[1:] {
 		for _, content := range g.stores {
-			if content.lineage == lineage && content.isComplete {
+			if content.lineage == lineage && content.isComplete && content.bounds.ContainsKey([]byte(key)) {
 				return true
 			}
 		}
@@ -131,20 +139,23 @@ func (s *simulation) findUnconvergedState() string {
 			return fmt.Sprintf("group %d has not completed its recovery", g.id)
 		}
 	}
-	for _, name := range partitionNames {
-		ids, entry := s.listServingGroups(name), c.Entries[name]
+	for _, name := range s.keyNames {
+		partition := messagepb.GetPartitionName(name)
+		ids, entry := s.listServingGroups(name), c.FindRange(partition, getSplitKey(name))
 		switch {
 		case len(ids) > 1:
 			return fmt.Sprintf("groups %v serve partition %q", ids, name)
 		case c.IsOld, s.hasReusedID:
-		case c.OpenMoveIDs[name] != 0 || entry.GetState() != clusterpb.DirectoryEntry_STATE_ACTIVE:
+		case c.OpenMoveIDs[name] != 0 || c.Entries[name].GetState() != clusterpb.DirectoryEntry_STATE_ACTIVE:
 			return fmt.Sprintf("an operation on partition %q has not ended", name)
 		case s.hasUnnoticedFault:
 		case len(ids) == 1 && ids[0] != entry.GetGroup():
 			return fmt.Sprintf("group %d serves partition %q, whose entry is {%v}", ids[0], name, entry)
-		case len(ids) == 1 && s.groups[ids[0]].catalog.GetPartition(name).State != catalog.Serving:
+		case len(ids) == 1 && s.groups[ids[0]].listServingRanges(name)[0] != entry.Name:
+			return fmt.Sprintf("group %d serves key %q in another range than {%v}", ids[0], name, entry)
+		case len(ids) == 1 && s.groups[ids[0]].catalog.GetPartition(entry.Name).State != catalog.Serving:
 			return fmt.Sprintf("partition %q is frozen", name)
-		case len(ids) == 0 && entry != nil && s.lostAt[s.givenUpAt[name]] == 0 && s.events[eventControlRestore] == 0:
+		case len(ids) == 0 && entry != nil && s.lostAt[s.givenUpAt[partition]] == 0 && s.events[eventControlRestore] == 0:
 			return fmt.Sprintf("no group serves partition %q, of which no fault has destroyed a copy", name)
 		}
 	}

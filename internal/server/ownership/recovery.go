@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // A group in a forced recovery serves nothing until it has applied an ApplyDirectoryOwnership. Each claim that it may not
@@ -35,7 +36,10 @@ func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 		id := claim.OperationID
 		if isCovered(claim.Name) && !d.isAssigned(claim) && id <= d.LastID &&
 			!slices.Contains(command.IncomingMoveIds, id) && !slices.Contains(command.RevokedMoveIds, id) {
-			quarantines = append(quarantines, newQuarantine(claim))
+			// A later restore can bring back the same store with wider bounds.
+			quarantine := newQuarantine(claim)
+			quarantine.ExpectedHistory = d.Groups.GetGroup(groupID).History.Encode()
+			quarantines = append(quarantines, quarantine)
 		}
 	}
 	if d.proposeAll(quarantines...) == nil {
@@ -65,12 +69,15 @@ func (d *decision) getMinStoreOperationID(entry *clusterpb.DirectoryEntry) uint6
 func (d *decision) newDirectoryOwnership(groupID uint64) *clusterpb.ApplyDirectoryOwnership {
 	command := &clusterpb.ApplyDirectoryOwnership{
 		RestoreCount: d.Groups.GetGroup(groupID).History.RestoreCount, LastId: d.LastID,
-		Epochs: map[string]uint64{}, CreationIds: map[string]uint64{},
+		Epochs: map[string]uint64{}, CreationIds: map[string]uint64{}, Bounds: map[string]*messagepb.RangeBounds{},
 		EndsOutgoingMoves: true, PreservesQuarantined: true, RemovedGroupIds: slices.Sorted(maps.Keys(d.RemovedGroupIDs)),
 	}
 	for name, entry := range d.Entries {
 		if entry.Group == groupID {
 			command.Epochs[name], command.CreationIds[name] = entry.Epoch, d.getMinStoreOperationID(entry)
+			if entry.Bounds != nil {
+				command.Bounds[name] = entry.Bounds
+			}
 		}
 	}
 	for _, record := range d.ListMovesOfGroup(groupID) {
@@ -113,7 +120,7 @@ func (d *decision) recoverFromGroups(waitingIDs []uint64) {
 		quarantines = append(quarantines, superseded...)
 		for _, owner := range owners {
 			if d.isUndecided(owner) {
-				revocations = append(revocations, second.listRevocations(owner.Name)...)
+				revocations = append(revocations, second.listRevocations(owner)...)
 			}
 		}
 	}
@@ -129,11 +136,11 @@ func (d *decision) recoverFromGroups(waitingIDs []uint64) {
 	d.findings.HasAppliedDirectory = d.proposeAll(completions...) == nil
 }
 
-// listRevocations returns a revocation of each incoming move of name.
-func (s Survey) listRevocations(name string) (revocations []Proposal) {
+// listRevocations returns a revocation of each incoming move that has a key of claim.
+func (s Survey) listRevocations(claim Claim) (revocations []Proposal) {
 	for _, groupID := range slices.Sorted(maps.Keys(s)) {
-		if moveID := s[groupID].IncomingMoveIDs[name]; moveID != 0 {
-			revocations = append(revocations, newRevocation(groupID, name, moveID))
+		for _, name := range s[groupID].listIncomingNames(claim) {
+			revocations = append(revocations, newRevocation(groupID, name, s[groupID].IncomingMoveIDs[name]))
 		}
 	}
 	return revocations

@@ -18,7 +18,7 @@ const (
 	// forced recovery does not answer them.
 	ReadSource
 	ReadDestination
-	// ReadOwner is a linearizable read of the partition at its present owner. It has an empty Report.
+	// ReadOwner is a linearizable read of each range that the move carried, at its present owner. It has an empty Report.
 	ReadOwner
 )
 

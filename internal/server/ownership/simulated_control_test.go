@@ -23,6 +23,10 @@ type controlDisks struct {
 
 func (d controlDisks) clone() controlDisks {
 	d.Entries, d.Moves, d.OpenMoveIDs = maps.Clone(d.Entries), maps.Clone(d.Moves), maps.Clone(d.OpenMoveIDs)
+	d.Ranges = RangeIndex{}
+	for _, entry := range d.Entries {
+		d.Ranges.ReplaceEntry(nil, entry)
+	}
 	return d
 }
 
@@ -73,7 +77,7 @@ func (c *simulatedControl) changeLeader() {
 
 func (c *simulatedControl) storeChanges(actions Actions) {
 	for _, entry := range actions.Entries {
-		c.Entries[entry.Name] = entry
+		c.setEntry(entry.Name, entry)
 	}
 	for _, record := range actions.Moves {
 		id, name := record.Move.Id, record.Move.Partition
@@ -85,6 +89,14 @@ func (c *simulatedControl) storeChanges(actions Actions) {
 	}
 	for _, record := range actions.Groups {
 		c.groups[record.Id].Record, c.IsOld = record, c.IsOld || record.UnknownOperationId != 0
+	}
+}
+
+// setEntry deletes name if entry is nil.
+func (c *simulatedControl) setEntry(name string, entry *clusterpb.DirectoryEntry) {
+	c.Ranges.ReplaceEntry(c.Entries[name], entry)
+	if c.Entries[name] = entry; entry == nil {
+		delete(c.Entries, name)
 	}
 }
 
@@ -155,7 +167,10 @@ func (s *simulation) fetchReport(kind ReadKind, move *messagepb.Move) *Report {
 	case ReadOutgoingMove, ReadSource:
 		g = s.groups[move.SourceGroup]
 	case ReadOwner:
-		if entry := s.control.Entries[move.Partition]; entry == nil || s.groups[entry.Group].getServedStore(move.Partition) == 0 {
+		entries := s.control.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds)
+		if len(entries) == 0 || slices.ContainsFunc(entries, func(entry *clusterpb.DirectoryEntry) bool {
+			return s.groups[entry.Group].getServedStore(entry.Name) == 0
+		}) {
 			return nil
 		}
 		return &Report{}
@@ -268,7 +283,7 @@ func (s *simulation) compareInventory(status *messagepb.GroupStatus, isFinal boo
 func (s *simulation) stepComparison() {
 	c := &s.control
 	if c.comparison == nil {
-		ids := c.claims.ListConflictingGroups()
+		ids := c.claims.ListGroupsToCompare(&c.Records)
 		if c.IsOld && len(c.pollRounds) > 0 {
 			ids = groupIDs
 		}
@@ -289,7 +304,7 @@ func (s *simulation) stepIntent(name string) {
 		return
 	}
 	propose := func(command *clusterpb.Command) error {
-		content := storeContent{lineage: s.lineages[entry], lastWrite: s.lineages[entry], isComplete: true}
+		content := storeContent{lineage: s.lineages[entry], isComplete: true}
 		return s.sendCommand(message{
 			groupID: entry.Group, command: command, expectedHistory: c.groups[entry.Group].History.Encode(), content: content, evidenceStep: s.step,
 		})
@@ -298,6 +313,13 @@ func (s *simulation) stepIntent(name string) {
 		creation := &clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
 			CreatePartition: &clusterpb.CreatePartition{Partition: name, Id: entry.OperationId},
 		}}
+		if IsUnfinishedSplit(entry) {
+			parent := c.FindRange("p", entry.Bounds.StartKey)
+			if err := propose(NewAtomicPrefixCommand(parent.Name, entry.OperationId, splitPrefix)); err != nil && !isRejected(err) {
+				return
+			}
+			creation = NewSplitCommand(parent.Name, entry)
+		}
 		err := propose(creation)
 		if isRejected(err) {
 			if err = propose(NewDiscardCommand(name, entry.OperationId)); err == nil {
@@ -305,7 +327,13 @@ func (s *simulation) stepIntent(name string) {
 			}
 		}
 		if err == nil {
-			c.Entries[name] = &clusterpb.DirectoryEntry{Name: name, Group: entry.Group, Epoch: 1, OperationId: entry.OperationId}
+			if IsUnfinishedSplit(entry) {
+				c.storeChanges(Actions{Entries: []*clusterpb.DirectoryEntry{c.NarrowParent(entry)}})
+				s.events[eventSplit]++
+			}
+			created := proto.CloneOf(entry)
+			created.State = clusterpb.DirectoryEntry_STATE_ACTIVE
+			c.setEntry(name, created)
 		}
 		if !isRejected(err) {
 			return
@@ -315,7 +343,7 @@ func (s *simulation) stepIntent(name string) {
 	}}) != nil {
 		return
 	}
-	delete(c.Entries, name)
+	c.setEntry(name, nil)
 	for _, id := range c.listTrackedMoves() {
 		if record := c.Moves[id]; record.Move.Partition == name && record.Move.Options.KeepSourceMs > 0 {
 			c.storeChanges(editMove(record, func(edited *clusterpb.MoveRecord) {
@@ -328,34 +356,58 @@ func (s *simulation) stepIntent(name string) {
 // requestOperation makes the request of an operator that is possible for name, if any.
 func (s *simulation) requestOperation(name string) {
 	c, entry, groupID := &s.control, s.control.Entries[name], s.drawGroup().id
-	hasPendingAbort := slices.ContainsFunc(c.listTrackedMoves(), func(id uint64) bool {
-		return c.Moves[id].IsAbortPending && c.Moves[id].Move.Partition == name && id > entry.GetOperationId() && !c.isSourceRebuilt[id]
-	})
+	partition := messagepb.GetPartitionName(name)
 	switch {
 	case c.OpenMoveIDs[name] != 0:
 		if s.random.Float64() < 0.15 {
 			s.cancelMove(c.OpenMoveIDs[name])
 		}
 	case !c.AreConfirmed():
+	case len(c.ListEntries(partition)) == 0:
+		s.requestCreation(partition, groupID)
 	case entry == nil:
-		s.requestCreation(name, groupID)
-	case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE || hasPendingAbort:
+		s.requestSplit(name)
+	case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE || s.isMoving(entry):
 	case s.drawEvent(eventDrop, 0.15):
-		dropped := proto.CloneOf(entry)
-		dropped.State, dropped.OperationId = clusterpb.DirectoryEntry_STATE_DROPPING, c.allocateID(entry.Group)
-		c.Entries[name], s.givenUpAt[name] = dropped, s.step
-		s.logStep("the operator drops {%v}", dropped)
-	case groupID != entry.Group:
+		s.requestDrop(partition)
+	case groupID != entry.Group && !s.isBusy(entry):
 		move := &messagepb.Move{
-			Id: c.allocateID(entry.Group, groupID), Partition: name, SourceGroup: entry.Group, DestinationGroup: groupID,
+			Id: c.allocateID(entry.Group, groupID), Partition: name, Bounds: entry.Bounds, SourceGroup: entry.Group, DestinationGroup: groupID,
 			Options: &messagepb.MoveOptions{KeepSourceMs: s.random.Uint64N(2)}, Progress: &messagepb.MoveProgress{State: stateQueued},
 		}
-		if previous := c.Moves[entry.CompletedMoveId]; IsSourceRetained(previous) && previous.Move.SourceGroup == groupID {
+		if previous := c.Moves[entry.CompletedMoveId]; IsSourceRetained(previous) && previous.Move.SourceGroup == groupID &&
+			proto.Equal(previous.Move.Bounds, entry.Bounds) {
 			move.ReversesMoveId = previous.Move.Id
 		}
 		c.storeChanges(Actions{Moves: []*clusterpb.MoveRecord{{Move: move, Revision: 1}}})
 		s.logStep("the operator starts {%v}", move)
 	}
+}
+
+// isBusy reports whether the range of entry has an open move, a pending abort or an unfinished split.
+func (s *simulation) isBusy(entry *clusterpb.DirectoryEntry) bool {
+	return s.isMoving(entry) || s.control.FindUnfinishedSplit(entry) != nil
+}
+
+func (s *simulation) isMoving(entry *clusterpb.DirectoryEntry) bool {
+	c := &s.control
+	return c.OpenMoveIDs[entry.Name] != 0 || slices.ContainsFunc(c.listTrackedMoves(), func(id uint64) bool {
+		return c.Moves[id].IsAbortPending && c.Moves[id].Move.Partition == entry.Name && id > entry.OperationId && !c.isSourceRebuilt[id]
+	})
+}
+
+func (s *simulation) requestDrop(partition string) {
+	c := &s.control
+	if slices.ContainsFunc(c.ListEntries(partition), s.isMoving) {
+		return
+	}
+	for _, entry := range c.ListEntries(partition) {
+		dropped := proto.CloneOf(entry)
+		dropped.State, dropped.OperationId = clusterpb.DirectoryEntry_STATE_DROPPING, c.allocateID(entry.Group)
+		c.setEntry(entry.Name, dropped)
+		s.logStep("the operator drops {%v}", dropped)
+	}
+	s.givenUpAt[partition] = s.step
 }
 
 func (s *simulation) requestCreation(name string, groupID uint64) {

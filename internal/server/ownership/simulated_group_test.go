@@ -12,8 +12,10 @@ import (
 
 // storeContent stands for the records of a store.
 type storeContent struct {
-	// lineage identifies a creation, and lastWrite its latest write. Both are steps, which no restore repeats.
-	lineage, lastWrite int
+	// lineage identifies a creation, and lastWrites has its latest writes. All are steps, which no restore repeats.
+	lineage    int
+	lastWrites keyWrites
+	bounds     *messagepb.RangeBounds
 	// isComplete is false for an incoming store that no cutover has prepared.
 	isComplete  bool
 	copiedIndex uint64
@@ -51,6 +53,7 @@ type simulatedGroup struct {
 	acceptedCount   uint64
 	// servedStores has the store of each name that the catalog lets the group serve.
 	servedStores map[string]uint64
+	servedBounds map[string]*messagepb.RangeBounds
 	// ownedStoreIDs also has the stores of suspended names.
 	ownedStoreIDs       []uint64
 	quarantinedStoreIDs []uint64
@@ -70,7 +73,7 @@ func (g *simulatedGroup) updateServedStores() {
 	for _, name := range g.catalog.ListPartitions(catalog.Serving, catalog.Frozen) {
 		owned, _ := g.catalog.ResolveRead(name)
 		if g.ownedStoreIDs = append(g.ownedStoreIDs, owned.StoreID); g.catalog.ConfirmRead(name, owned) == nil {
-			g.servedStores[name] = owned.StoreID
+			g.servedStores[name], g.servedBounds[name] = owned.StoreID, owned.Bounds
 		}
 	}
 }
@@ -144,17 +147,21 @@ func (s *simulation) deliverMessage(sent message) error {
 	if err := s.checkActivation(g, command.GetActivate()); err != nil {
 		return err
 	}
+	s.checkQuarantine(g, command.GetQuarantinePartition())
 	for {
 		ownedStoreIDs, quarantinedStoreIDs := g.ownedStoreIDs, g.quarantinedStoreIDs
 		g.index++
 		effect, err := g.catalog.Apply(g.index, command)
 		s.logStep("group %d applies {%v}: %v", g.id, command, err)
 		if err != nil {
+			s.hasRejectedReplay = s.hasRejectedReplay || command.GetSplitPartition().GetIsReplay()
 			return err
 		}
 		g.updateServedStores()
 		s.noteUnnoticedFaults(sent)
-		if effect.IsStoreCommand {
+		if effect.SecondStoreID != 0 {
+			s.applySplit(g, effect.StoreID, effect.SecondStoreID, command.GetSplitPartition())
+		} else if effect.IsStoreCommand {
 			g.stores[effect.StoreID] = applyToStore(g.stores[effect.StoreID], sent)
 		}
 		if removed, isRemoved := g.stores[effect.RemovedStoreID]; isRemoved {
@@ -201,6 +208,7 @@ func (s *simulation) stepMover(source *simulatedGroup, id uint64) {
 	if move == nil || !source.hasLeader() {
 		return
 	}
+	s.divideDigests(source)
 	destination := s.groups[move.Spec.Destination.Id]
 	sendTo := func(target *simulatedGroup, command *clusterpb.Command) error {
 		content := source.stores[move.StoreId]
@@ -242,7 +250,8 @@ func (s *simulation) stepUndecidedMove(
 	case !isIncoming:
 		begin := &clusterpb.BeginIncoming{
 			MoveId: id, Partition: name, Epoch: move.Epoch, Source: &clusterpb.GroupAddress{Id: source.id},
-			PreservesPreviousMove: true, PreservesKeptCopy: true, OriginStartId: move.Spec.OriginStartId,
+			PreservesPreviousMove: true, PreservesKeptCopy: true, Range: source.catalog.GetStore(move.StoreId).GetRange(),
+			OriginStartId: move.Spec.OriginStartId,
 		}
 		if kept := destination.catalog.GetMove(move.Spec.ReversesMoveId); kept.GetDelivered() && !kept.Finished {
 			begin.ReversesMoveId = move.Spec.ReversesMoveId
@@ -256,7 +265,7 @@ func (s *simulation) stepUndecidedMove(
 		if err = sendTo(destination, &clusterpb.Command{Kind: &clusterpb.Command_Ingest{Ingest: ingest}}); err == nil && move.Attempt == 0 {
 			return &clusterpb.Command{Kind: &clusterpb.Command_Freeze{Freeze: &clusterpb.Freeze{MoveId: id}}}
 		}
-	case destination.stores[held.StoreId].lastWrite != source.stores[move.StoreId].lastWrite:
+	case destination.stores[held.StoreId].lastWrites != source.stores[move.StoreId].lastWrites:
 		return abort // The digests differ.
 	default:
 		return &clusterpb.Command{Kind: &clusterpb.Command_CommitMove{CommitMove: &clusterpb.CommitMove{

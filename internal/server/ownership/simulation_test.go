@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -54,6 +55,8 @@ const (
 	eventRevocation     event = "revocation"
 	eventSuspension     event = "suspension"
 	eventQuarantine     event = "quarantine"
+	eventSplit          event = "split"
+	eventReplayedSplit  event = "replayed split"
 	eventRelease        event = "release of a forgotten copy"
 )
 
@@ -71,6 +74,9 @@ type simulation struct {
 	// faults has the kinds that this seed injects, beside those of the network.
 	faults         []event
 	clusterVersion uint32
+	// keyNames has the keys that the run follows.
+	keyNames       []string
+	faultStepCount int
 	step           int
 	isHealed       bool
 	// groups is by ID.
@@ -88,6 +94,7 @@ func newSimulation(seed uint64, reconcile reconcileFunction) *simulation {
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), reconcile: reconcile, clusterVersion: clusterpb.ClusterVersion4 + uint32(seed%2),
 		lineages: map[*clusterpb.DirectoryEntry]int{}, oracle: newOracle(), events: map[event]int{},
+		keyNames: partitionNames, faultStepCount: faultStepCount,
 		faults: []event{eventLeaderChange, eventOutage, eventReboot},
 	}
 	for index, fault := range []event{eventRestore, eventRebuild, eventControlRestore, eventRollback, eventDeclaredLost} {
@@ -97,9 +104,10 @@ func newSimulation(seed uint64, reconcile reconcileFunction) *simulation {
 	}
 	s.control.Records = Records{
 		Entries: map[string]*clusterpb.DirectoryEntry{}, Moves: map[uint64]*clusterpb.MoveRecord{}, OpenMoveIDs: map[string]uint64{},
+		Ranges: RangeIndex{},
 	}
 	for _, id := range groupIDs {
-		s.groups[id] = &simulatedGroup{id: id, groupDisks: s.newEmptyDisks(), servedStores: map[string]uint64{}}
+		s.groups[id] = &simulatedGroup{id: id, groupDisks: s.newEmptyDisks(), servedStores: map[string]uint64{}, servedBounds: map[string]*messagepb.RangeBounds{}}
 		s.control.groups[id] = Group{Record: &clusterpb.GroupRecord{Id: id, HasCheckedEntries: true}, History: History{Incarnation: 1}}
 	}
 	s.control.clusterVersion = s.clusterVersion
@@ -150,7 +158,7 @@ func (s *simulation) countActions(actions Actions) {
 
 // runSteps returns the first violation, or "".
 func (s *simulation) runSteps() string {
-	for s.step = 1; s.step <= faultStepCount && s.violation == ""; s.step++ {
+	for s.step = 1; s.step <= s.faultStepCount && s.violation == ""; s.step++ {
 		s.takeRandomStep()
 		s.checkOwners()
 	}
@@ -167,7 +175,7 @@ func (s *simulation) runSteps() string {
 }
 
 func (s *simulation) takeRandomStep() {
-	g, name := s.drawGroup(), drawElement(s, partitionNames)
+	g, name := s.drawGroup(), drawElement(s, s.keyNames)
 	switch draw := s.random.IntN(100); {
 	case draw < 24:
 		if ids := s.control.listTrackedMoves(); len(ids) > 0 {
@@ -286,7 +294,7 @@ func (s *simulation) takeHealingPass(pass int) {
 			s.cancelMove(id)
 		}
 	}
-	for _, name := range partitionNames {
+	for _, name := range s.keyNames {
 		runStep(func() { s.stepIntent(name) })
 	}
 }
@@ -295,7 +303,7 @@ func (s *simulation) takeHealingPass(pass int) {
 // for a destination that was rebuilt.
 func (s *simulation) needsCancellation(id uint64) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(s.lostAt)), func(lineage int) bool {
-		return s.names[lineage] == s.control.Moves[id].Move.Partition
+		return s.names[lineage] == messagepb.GetPartitionName(s.control.Moves[id].Move.Partition)
 	})
 }
 
@@ -312,6 +320,11 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
+	runSeeds(t, newSimulation, *seedCount, allEvents)
+}
+
+// runSeeds requires no violation in seedCount runs, and that they reach expectedEvents.
+func runSeeds(t *testing.T, newSimulation func(uint64, reconcileFunction) *simulation, seedCount uint64, expectedEvents []event) {
 	if *tracedSeed >= 0 {
 		s := newSimulation(uint64(*tracedSeed), Reconcile)
 		s.trace = &strings.Builder{}
@@ -327,7 +340,7 @@ func TestRandomFaults(t *testing.T) {
 	seedCounts := map[event]uint64{}
 	for firstSeed := range uint64(workerCount) {
 		workers.Go(func() {
-			for seed := firstSeed; seed < *seedCount; seed += workerCount {
+			for seed := firstSeed; seed < seedCount; seed += workerCount {
 				s := newSimulation(seed, Reconcile)
 				if violation := s.runSteps(); violation != "" {
 					t.Errorf("seed %d at %s; faults %q", seed, violation, slices.Compact(s.faults[3:]))
@@ -341,9 +354,9 @@ func TestRandomFaults(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	for _, expected := range allEvents {
-		if t.Logf("%6d seeds: %s", seedCounts[expected], expected); seedCounts[expected] < *seedCount/1000 {
-			t.Errorf("%d of %d seeds have reached the event %q; expected at least 0.1%%", seedCounts[expected], *seedCount, expected)
+	for _, expected := range expectedEvents {
+		if t.Logf("%6d seeds: %s", seedCounts[expected], expected); seedCounts[expected] < seedCount/1000 {
+			t.Errorf("%d of %d seeds have reached the event %q; expected at least 0.1%%", seedCounts[expected], seedCount, expected)
 		}
 	}
 }

@@ -1,0 +1,80 @@
+package ownership
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
+)
+
+// A catalog that is rolled back to before a split claims the keys of both parts under one name. It could keep neither
+// part if the other has moved. The group therefore first repeats each split that it has lost, and the other rules then
+// decide about each part. See journal/ranges.md.
+
+// ListOverlappingRanges returns the entries of partition that have a key of bounds, in key order, without unfinished splits.
+func (r *Records) ListOverlappingRanges(partition string, bounds *messagepb.RangeBounds) []*clusterpb.DirectoryEntry {
+	return r.listOverlappingRanges(Claim{Partition: partition, Bounds: toKeyRange(bounds)})
+}
+
+func (r *Records) listOverlappingRanges(claim Claim) []*clusterpb.DirectoryEntry {
+	return slices.DeleteFunc(r.ListEntries(claim.Partition), func(entry *clusterpb.DirectoryEntry) bool {
+		return IsUnfinishedSplit(entry) || !claim.overlaps(Claim{Partition: claim.Partition, Bounds: toKeyRange(entry.Bounds)})
+	})
+}
+
+// findLostSplit returns the upper part of the earliest split within claim, or nil. It also returns nil if the group could
+// keep no part, or if claim is of another partition with the same name.
+func (r *Records) findLostSplit(claim Claim) (earliest *clusterpb.DirectoryEntry) {
+	entry := r.Entries[claim.Name]
+	if entry.GetBounds() == nil || entry.State == clusterpb.DirectoryEntry_STATE_DROPPING || claim.isWithin(toKeyRange(entry.Bounds)) ||
+		claim.OperationID < entry.OperationId || claim.OperationID > r.Groups.GetGroup(claim.GroupID).Record.GetLastId() {
+		return nil
+	}
+	keepsPart := r.IsOld // Old records can lack the return of a part.
+	for _, part := range r.listOverlappingRanges(claim) {
+		keepsPart = keepsPart || part.Group == claim.GroupID
+		if bytes.Compare(part.Bounds.GetStartKey(), claim.Bounds.GetStart()) > 0 && (earliest == nil || part.OperationId < earliest.OperationId) {
+			earliest = part
+		}
+	}
+	if !keepsPart {
+		return nil
+	}
+	return earliest
+}
+
+// replayLostSplits repeats the next lost split of each claim in survey, and reports whether the round must end. The next
+// round then has the narrower claims. A claim whose replay is rejected stays as it is, and is quarantined as a whole.
+func (d *decision) replayLostSplits(survey Survey) (hasReplayed bool) {
+	for _, groupID := range slices.Sorted(maps.Keys(survey)) {
+		for _, claim := range survey[groupID].Claims {
+			upper := d.findLostSplit(claim)
+			if upper == nil {
+				continue
+			}
+			proposal := newProposal(groupID, "replay split", claim.Name, NewSplitCommand(claim.Name, upper))
+			split := proposal.Command.GetSplitPartition()
+			split.IsReplay, split.ParentOperationId = true, claim.OperationID
+			proposal.ExpectedHistory = d.Groups.GetGroup(groupID).History.Encode()
+			hasReplayed = !isRejected(d.proposeAll(proposal)) || hasReplayed
+		}
+	}
+	return hasReplayed
+}
+
+// ListGroupsToCompare returns, in order, the IDs of the groups that have a claim which overlaps another, or which lacks a
+// split of records.
+func (x *ClaimIndex) ListGroupsToCompare(records *Records) []uint64 {
+	ids := x.ListConflictingGroups()
+	for partition := range records.Ranges {
+		for _, claim := range x.byPartition[partition] {
+			if records.findLostSplit(claim) != nil {
+				ids = append(ids, claim.GroupID)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
