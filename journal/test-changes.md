@@ -333,3 +333,8 @@ recovery that deletes an owned copy covered every replacement of the disks, and 
 
 The destination's report now also shows that such a move has started. `TestMoveThatOnlyOldRecordsShowAsQueuedIsCancelledAtItsSource` therefore stops both groups, not only
 the source, before it expects the cancellation to be refused. `TestMoveThatOnlyOldRecordsShowAsQueuedIsResumedByItsDestination` has the earlier set-up.
+
+## Admission as a pure function
+
+The tests of package `replica` that set its atomics or compared its sentinel errors now set the same evidence, and compare the decision. Their cases and expected results are unchanged.
+`TestStartIsCheckedAgainstControlRecord` and `TestOnlyARecordThatContradictsTheLeaderIsARollback` moved to package `admission`.

@@ -182,8 +182,11 @@ type GroupProgress struct {
 	AwaitedGroups []uint64 `protobuf:"varint,16,rep,packed,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"`
 	// Only in the answer to GetGroupProgress: the control group's cluster version. Absent means 4.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in the answer to GetGroupProgress: the fields of the caller's HeldToken, if the leader holds one.
+	TokenStartId        uint64 `protobuf:"varint,420,opt,name=token_start_id,json=tokenStartId,proto3" json:"token_start_id,omitempty"`
+	TokenSpenderStartId uint64 `protobuf:"varint,421,opt,name=token_spender_start_id,json=tokenSpenderStartId,proto3" json:"token_spender_start_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupProgress) Reset() {
@@ -293,6 +296,20 @@ func (x *GroupProgress) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *GroupProgress) GetTokenStartId() uint64 {
+	if x != nil {
+		return x.TokenStartId
+	}
+	return 0
+}
+
+func (x *GroupProgress) GetTokenSpenderStartId() uint64 {
+	if x != nil {
+		return x.TokenSpenderStartId
+	}
+	return 0
+}
+
 type GetGroupProgressRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -321,7 +338,11 @@ type GetGroupProgressRequest struct {
 	// With forming_incarnation: whether the caller knows that its cluster has never run before.
 	IsNewCluster bool `protobuf:"varint,190,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
 	// With highest_operation_id: GroupInventory.latest_origin at the end of the log.
-	LatestOrigin  *messagepb.OperationOrigin `protobuf:"bytes,250,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
+	LatestOrigin *messagepb.OperationOrigin `protobuf:"bytes,250,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
+	// The caller's replica and start. The call spends any ShutdownToken of an earlier start, or offers that of this one.
+	ReplicaId     uint64 `protobuf:"varint,420,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	StartId       uint64 `protobuf:"varint,421,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	OffersToken   bool   `protobuf:"varint,422,opt,name=offers_token,json=offersToken,proto3" json:"offers_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +489,27 @@ func (x *GetGroupProgressRequest) GetLatestOrigin() *messagepb.OperationOrigin {
 	return nil
 }
 
+func (x *GetGroupProgressRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *GetGroupProgressRequest) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
+func (x *GetGroupProgressRequest) GetOffersToken() bool {
+	if x != nil {
+		return x.OffersToken
+	}
+	return false
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
@@ -483,7 +525,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\x80\x05\n" +
+	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\xdd\x05\n" +
 	"\rGroupProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x127\n" +
@@ -495,10 +537,12 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x11restored_node_ids\x18\b \x03(\x04R\x0frestoredNodeIds\x121\n" +
 	"\x06voters\x18\x0f \x03(\v2\x19.bulkmover.v1.NodeAddressR\x06voters\x12%\n" +
 	"\x0eawaited_groups\x18\x10 \x03(\x04R\rawaitedGroups\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x1an\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0etoken_start_id\x18\xa4\x03 \x01(\x04R\ftokenStartId\x124\n" +
+	"\x16token_spender_start_id\x18\xa5\x03 \x01(\x04R\x13tokenSpenderStartId\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xef\x06\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xcf\a\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -517,7 +561,11 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x13forming_incarnation\x18F \x01(\x04R\x12formingIncarnation\x12(\n" +
 	"\x10forming_node_ids\x18G \x03(\x04R\x0eformingNodeIds\x12%\n" +
 	"\x0eis_new_cluster\x18\xbe\x01 \x01(\bR\fisNewCluster\x12C\n" +
-	"\rlatest_origin\x18\xfa\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x1aC\n" +
+	"\rlatest_origin\x18\xfa\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x12\x1e\n" +
+	"\n" +
+	"replica_id\x18\xa4\x03 \x01(\x04R\treplicaId\x12\x1a\n" +
+	"\bstart_id\x18\xa5\x03 \x01(\x04R\astartId\x12\"\n" +
+	"\foffers_token\x18\xa6\x03 \x01(\bR\voffersToken\x1aC\n" +
 	"\x15WitnessedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ShutdownToken proves a log current after a clean shutdown, for as long as all of its holders keep it unspent.
+// ShutdownToken proves a log current after a clean shutdown, for as long as its holders keep it unspent.
 // See package admission.
 type ShutdownToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -31,9 +31,11 @@ type ShutdownToken struct {
 	VoterIds  []uint64 `protobuf:"varint,2,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	HolderIds []uint64 `protobuf:"varint,3,rep,packed,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty"`
 	// The term, vote and last index of the log at the shutdown.
-	LogState      *AcknowledgedState `protobuf:"bytes,4,opt,name=log_state,json=logState,proto3" json:"log_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogState *AcknowledgedState `protobuf:"bytes,4,opt,name=log_state,json=logState,proto3" json:"log_state,omitempty"`
+	// Whether the control group's leader holds the token too. A majority of the voters then suffices among holder_ids.
+	IsHeldByControl bool `protobuf:"varint,5,opt,name=is_held_by_control,json=isHeldByControl,proto3" json:"is_held_by_control,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShutdownToken) Reset() {
@@ -94,6 +96,13 @@ func (x *ShutdownToken) GetLogState() *AcknowledgedState {
 	return nil
 }
 
+func (x *ShutdownToken) GetIsHeldByControl() bool {
+	if x != nil {
+		return x.IsHeldByControl
+	}
+	return false
+}
+
 // HeldToken is a holder's record of another replica's ShutdownToken.
 type HeldToken struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -152,13 +161,14 @@ var File_clusterpb_shutdown_token_proto protoreflect.FileDescriptor
 
 const file_clusterpb_shutdown_token_proto_rawDesc = "" +
 	"\n" +
-	"\x1eclusterpb/shutdown_token.proto\x12\x14bulkmover.cluster.v1\x1a\x1eclusterpb/group_progress.proto\"\xac\x01\n" +
+	"\x1eclusterpb/shutdown_token.proto\x12\x14bulkmover.cluster.v1\x1a\x1eclusterpb/group_progress.proto\"\xd9\x01\n" +
 	"\rShutdownToken\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x04R\astartId\x12\x1b\n" +
 	"\tvoter_ids\x18\x02 \x03(\x04R\bvoterIds\x12\x1d\n" +
 	"\n" +
 	"holder_ids\x18\x03 \x03(\x04R\tholderIds\x12D\n" +
-	"\tlog_state\x18\x04 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\blogState\"P\n" +
+	"\tlog_state\x18\x04 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\blogState\x12+\n" +
+	"\x12is_held_by_control\x18\x05 \x01(\bR\x0fisHeldByControl\"P\n" +
 	"\tHeldToken\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x04R\astartId\x12(\n" +
 	"\x10spender_start_id\x18\x02 \x01(\x04R\x0espenderStartIdB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"

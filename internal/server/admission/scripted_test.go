@@ -169,6 +169,47 @@ func TestCleanRebootsBesideDeadNodesNeedNoOperator(t *testing.T) {
 	}
 }
 
+// rebootBesideFailingPeer stops node 1 cleanly while every node runs, and then isolates node 3. It returns an image of the disk.
+func rebootBesideFailingPeer(s *simulation) (image *disk) {
+	s.runWithout(0)
+	s.nodes[0].shutDown()
+	image, s.isolatedID = s.nodes[0].clone(), 3
+	s.restartNode(s.nodes[0], false, nil)
+	return image
+}
+
+func TestDataNodeNeedsNoOperatorIfAPeerDiesDuringItsReboot(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 3, false)
+	rebootBesideFailingPeer(s)
+	writeCount := len(s.acknowledged)
+	if s.runWithout(3); len(s.acknowledged) == writeCount {
+		t.Error("the group acknowledges no write")
+	}
+}
+
+// Node 3 still holds the token unspent, and the control group has recorded no progress since.
+func TestTokenThatIsSpentAtTheControlGroupProvesNoImage(t *testing.T) {
+	t.Parallel()
+	ignoreSpender := mutation{editEvidence: func(e *Evidence) {
+		if progress := proto.CloneOf(e.Control.Progress); progress != nil {
+			progress.TokenSpenderStartId, e.Control.Progress = e.StartID, progress
+		}
+	}}
+	for _, removal := range []mutation{{}, ignoreSpender} {
+		s := newSimulation(1, 3, false)
+		s.mutation = removal
+		image := rebootBesideFailingPeer(s)
+		record := s.record
+		s.runWithout(3)
+		s.record = record
+		s.restartNode(s.nodes[0], false, image)
+		if s.runWithout(2); (s.violation != "") != (removal.editEvidence != nil) {
+			t.Errorf("the violation is %q; expected one only without the rule", s.violation)
+		}
+	}
+}
+
 // journal/shutdown-token.md weighs these results.
 func TestRemovalOfADeadVoterTradesOneOutageForAnother(t *testing.T) {
 	t.Parallel()

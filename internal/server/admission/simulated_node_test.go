@@ -119,6 +119,9 @@ func (n *node) getEvidence() Evidence {
 		NodeID: n.id, StartID: n.startID, Metadata: n.metadata, HasCommittedMembers: n.metadata.MembersIndex > 0,
 		Peers: n.peers, Findings: n.Findings, Log: Log{Term: n.term, Vote: n.vote, HasCatalog: len(n.entries) > 0},
 	}
+	if n.record != nil {
+		evidence.GroupID = 1
+	}
 	evidence.Log.LastIndex, evidence.Log.LastTerm = n.getLastPosition()
 	// Any entry of a later history completes the restore.
 	evidence.Log.IsInForcedRecovery = evidence.Log.LastTerm < n.metadata.RestoreCount
@@ -208,15 +211,23 @@ func (n *node) exchangeWithAll(token *clusterpb.ShutdownToken) {
 func (n *node) callControlGroup() {
 	if n.Control.HasCallEnded = true; n.record != nil && !n.isControlDown {
 		n.Recovery.Observe(Recovery{n.record.RestoreCount, n.record.MembersIndex == 0, n.record.RestoredNodeIds})
-		n.Control.Progress = n.record
+		n.Control.Progress = n.exchangeTokenWithControl(false)
 	}
+}
+
+func (n *node) exchangeTokenWithControl(isOffer bool) *clusterpb.GroupProgress {
+	answer := proto.CloneOf(n.record)
+	n.controlTokens.ExchangeAsControlLeader(
+		&clusterpb.GetGroupProgressRequest{NodeId: n.id, ReplicaId: n.metadata.ReplicaId, StartId: n.startID, OffersToken: isOffer}, answer)
+	return answer
 }
 
 func (n *node) shutDown() {
 	n.exchangeWithAll(nil)
 	if token := NewShutdownToken(n.getEvidence()); token != nil && n.listSettledVoters() != nil {
 		n.exchangeWithAll(token)
-		if evidence := n.getEvidence(); evidence.IsTokenHeld(token) {
+		if evidence := n.getEvidence(); evidence.IsHeldByEveryPeer(token) &&
+			(!token.IsHeldByControl || !n.isControlDown && n.exchangeTokenWithControl(true).TokenStartId == token.StartId) {
 			n.metadata.ShutdownToken = token
 			n.syncLog()
 		}

@@ -31,6 +31,7 @@ type simulation struct {
 	// record is the control group's, and is immutable.
 	record        *clusterpb.GroupProgress
 	isControlDown bool
+	controlTokens TokenTable
 	// isolatedID is a node that runs and can reach no other, as if it were paused; 0 if none.
 	isolatedID  uint64
 	lossPercent int
@@ -54,7 +55,7 @@ type simulation struct {
 }
 
 func newSimulation(seed uint64, voterCount uint64, isControlGroup bool) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), actionCounts: map[Action]int{}}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), actionCounts: map[Action]int{}, controlTokens: TokenTable{}}
 	var members []*clusterpb.Member
 	for id := uint64(1); id <= voterCount; id++ {
 		s.seeds = append(s.seeds, &clusterpb.Member{NodeId: id})
@@ -178,12 +179,12 @@ func (s *simulation) acceptRestore() {
 	for _, n := range running {
 		n.Recovery.Observe(Recovery{RestoreCount: s.acceptedRestoreCount, IsInProgress: true})
 	}
-	// The command returns once the group serves, and the operator causes no fault until then.
+	// The acceptance covers any disk until the command returns, which it does once the control group has recorded a leader.
 	lossPercent := s.lossPercent
 	s.lossPercent = 0
 	s.runRounds(20)
 	s.lossPercent = lossPercent
-	s.isExcused = s.isExcused || len(s.acknowledged) == 0
+	s.isExcused = s.isExcused || len(s.acknowledged) == 0 || s.record != nil && s.record.MembersIndex == 0
 }
 
 // stopNode ends the process of n by a clean shutdown or a kill, with or without a reboot, and can take a backup.
@@ -234,7 +235,10 @@ func (s *simulation) injectFault() {
 	}
 	switch choice := s.random.IntN(20); {
 	case choice == 0:
-		s.isControlDown = !s.isControlDown
+		// The control group is only unreachable, or has an election too.
+		if s.isControlDown = !s.isControlDown; s.random.IntN(3) == 0 {
+			clear(s.controlTokens)
+		}
 		s.logStep("the control group is down: %t", s.isControlDown)
 	case choice == 1:
 		s.acceptRestore()

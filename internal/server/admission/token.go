@@ -7,24 +7,28 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// A shutdown token replaces the sync marker across a planned reboot, in a group that has no majority without the node.
-// The node gives it to every other running voter, which holds it in memory, and then stores it as its log's last record.
+// A shutdown token replaces the sync marker across a planned reboot. The node gives it to its holders, which keep it in
+// memory, and then stores it as its log's last record.
 //
-// Invariant: while all holders keep a token unspent, its replica has acknowledged nothing since it stored that token.
-//   - Before any admission, a replica spends its token at every peer that answers.
-//   - A start from a log with the token waits for a holder, even if the sync marker proves it.
-//   - A start from an earlier log is unproven. It needs every voter, or a majority of the others, which includes a holder.
-//   - That intersection needs the same voters, so a holder discards the token once they can have changed.
+// Invariant: every admission spends the token at one of the holders that a proof needs. So a log that is proven by its
+// token has all that its replica has acknowledged.
+//   - Before any admission, a replica spends its token at every holder that answers.
+//   - If the group has no majority without the node, a proof needs every other running voter. A start from a log with the
+//     token waits for one of them, even with a sync marker. One from an earlier log is unproven, and needs every voter
+//     or a majority of the others.
+//   - In a data group that has such a majority, a proof needs the control group's leader and a majority of the voters.
+//     Every start needs that leader, or else every voter.
+//   - These intersections need the same voters, so a peer discards the token once they can have changed.
 //
 // See journal/shutdown-token.md.
 
-// NewShutdownToken returns the token that a replica offers to its holders after its last Raft message, or nil if it needs
-// none or its log is unproven. Evidence.Peers must be recent, and the log must have no unapplied change of members.
+// NewShutdownToken returns the token that a replica offers to its holders after its last Raft message, or nil if it can
+// have none. Evidence.Peers must be recent, and the log must have no unapplied change of members.
 func NewShutdownToken(e Evidence) *clusterpb.ShutdownToken {
 	members := e.Metadata.Members
 	isHolder := func(member *clusterpb.Member) bool { return member.Voter && e.getUsableStatus(member) != nil }
 	token := &clusterpb.ShutdownToken{
-		StartId: e.StartID, VoterIds: ListVoterIDs(members),
+		StartId: e.StartID, VoterIds: ListVoterIDs(members), IsHeldByControl: catalog.HasMajority(members, isHolder),
 		LogState: &clusterpb.AcknowledgedState{Term: e.Log.Term, Vote: e.Log.Vote, MatchIndex: e.Log.LastIndex},
 	}
 	for _, member := range members {
@@ -32,14 +36,17 @@ func NewShutdownToken(e Evidence) *clusterpb.ShutdownToken {
 			token.HolderIds = append(token.HolderIds, member.ReplicaId)
 		}
 	}
-	isPivotal := slices.Contains(token.VoterIds, e.Metadata.ReplicaId) && !catalog.HasMajority(members, isHolder) &&
-		catalog.HasMajority(members, func(member *clusterpb.Member) bool { return member.NodeId == e.NodeID || isHolder(member) })
-	// Without an absent voter, as in a group of two, the next start can ask every voter instead.
-	if !isPivotal || len(token.HolderIds)+1 == len(token.VoterIds) ||
+	// A group of two needs no token, because it has no majority without every voter.
+	if len(token.VoterIds) < 3 || !hasMajorityWithOwnVote(token, len(token.HolderIds)) || token.IsHeldByControl && e.GroupID == 0 ||
+		!slices.Contains(token.VoterIds, e.Metadata.ReplicaId) ||
 		e.Phase != PhaseRunning || !e.Proof.IsProven || DecideAdmission(e).Action.IsStopping() {
 		return nil
 	}
 	return token
+}
+
+func hasMajorityWithOwnVote(token *clusterpb.ShutdownToken, peerCount int) bool {
+	return peerCount+1 > len(token.VoterIds)/2
 }
 
 // ListVoterIDs returns the replica IDs of the voters among members, in order.
@@ -53,20 +60,33 @@ func ListVoterIDs(members []*clusterpb.Member) (ids []uint64) {
 	return ids
 }
 
-// IsTokenHeld reports whether the latest answer of every holder has token, unspent or spent by this start. A replica may
-// store only such a token: an offer that is still in the network could arrive after the next start.
-func (e *Evidence) IsTokenHeld(token *clusterpb.ShutdownToken) bool {
-	return len(token.GetHolderIds()) > 0 && !slices.ContainsFunc(token.HolderIds, func(holderID uint64) bool {
+// countHoldingPeers counts the peers whose latest answer has token, unspent or spent by this start.
+func (e *Evidence) countHoldingPeers(token *clusterpb.ShutdownToken) (count int) {
+	for _, holderID := range token.HolderIds {
 		peer := e.Peers[GetNodeID(holderID)]
-		held := peer.Status.GetHeldToken()
-		return !peer.IsLive || held.GetStartId() != token.StartId || held.GetSpenderStartId() != 0 && held.SpenderStartId != e.StartID
-	})
+		if held := peer.Status.GetHeldToken(); peer.IsLive && held.GetStartId() == token.StartId &&
+			(held.SpenderStartId == 0 || held.SpenderStartId == e.StartID) {
+			count++
+		}
+	}
+	return count
+}
+
+// IsHeldByEveryPeer reports whether all of token.HolderIds have it. A replica may store only a token that every holder
+// has confirmed: an offer that is still in the network could arrive after the next start.
+func (e *Evidence) IsHeldByEveryPeer(token *clusterpb.ShutdownToken) bool {
+	return e.countHoldingPeers(token) == len(token.HolderIds)
 }
 
 // isProvenByToken is false for a file copy, whose stores can be from another time than its log.
 func (e *Evidence) isProvenByToken() bool {
-	token := e.Metadata.ShutdownToken
-	return e.IsTokenHeld(token) && !e.Proof.IsCopied && describeLoss(e.getLogState(), token.LogState, "the token") == ""
+	token, progress := e.Metadata.ShutdownToken, e.Control.Progress
+	if token == nil || e.Proof.IsCopied || describeLoss(e.getLogState(), token.LogState, "the token") != "" {
+		return false
+	}
+	// Without the control group's leader, the holders are exactly those that make a majority.
+	return hasMajorityWithOwnVote(token, e.countHoldingPeers(token)) &&
+		(!token.IsHeldByControl || progress.GetTokenStartId() == token.StartId && progress.TokenSpenderStartId == e.StartID)
 }
 
 // findUnspentToken returns a node that answers with an unspent token of this replica, or 0.
@@ -80,8 +100,12 @@ func (e *Evidence) findUnspentToken() uint64 {
 	return 0
 }
 
-// findMissingHolder returns a node that holds the log's token, if no holder answers and all are still voters; otherwise 0.
+// findMissingHolder returns a node that holds the log's token, if the start needs one, none answers and all are
+// still voters; otherwise 0.
 func (e *Evidence) findMissingHolder() (nodeID uint64) {
+	if e.Metadata.ShutdownToken.GetIsHeldByControl() {
+		return 0
+	}
 	voterIDs := ListVoterIDs(e.Metadata.Members)
 	for _, holderID := range e.Metadata.ShutdownToken.GetHolderIds() {
 		if nodeID = GetNodeID(holderID); e.Peers[nodeID].IsLive || !slices.Contains(voterIDs, holderID) {
@@ -121,4 +145,14 @@ func (t TokenTable) Exchange(request *clusterpb.ReplicaStatus, listVoterIDs func
 		}
 	}
 	return &clusterpb.HeldToken{StartId: held.token.StartId, SpenderStartId: held.spenderStartID}
+}
+
+// ExchangeAsControlLeader is Exchange for the control group's leader, which has one table for each term. It completes answer.
+func (t TokenTable) ExchangeAsControlLeader(request *clusterpb.GetGroupProgressRequest, answer *clusterpb.GroupProgress) {
+	status := &clusterpb.ReplicaStatus{NodeId: request.NodeId, ReplicaId: request.ReplicaId, SpenderStartId: request.StartId}
+	if request.OffersToken {
+		status.OfferedToken = &clusterpb.ShutdownToken{StartId: request.StartId}
+	}
+	held := t.Exchange(status, func() []uint64 { return nil })
+	answer.TokenStartId, answer.TokenSpenderStartId = held.GetStartId(), held.GetSpenderStartId()
 }

@@ -28,23 +28,23 @@ const healthInterval = 200 * time.Millisecond
 
 // newPeerServer returns the server of other nodes' calls. They count against no limit of the clients, so no
 // client can cause their refusal.
-func (n *node) newPeerServer(config transport.Config) *grpc.Server {
+func (n *node) newPeerServer(config transport.Config, recorder *tokenHoldingRecorder) *grpc.Server {
 	server := transport.NewServer(config, grpc.WaitForHandlers(true),
 		grpc.ChainUnaryInterceptor(n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept))
-	n.registerPeerServices(server)
+	n.registerPeerServices(server, recorder)
 	return server
 }
 
-func (n *node) registerPeerServices(server *grpc.Server) {
+func (n *node) registerPeerServices(server *grpc.Server, recorder *tokenHoldingRecorder) {
 	clustergrpc.RegisterPeerServer(server,
 		peerServer{grpcpeer.Server{PeerService: n.replica.GetMoves().GetPeerService()}, n})
 	if n.control != nil {
-		clustergrpc.RegisterProgressRecorderServer(server, control.RecorderServer{Service: n.control})
+		clustergrpc.RegisterProgressRecorderServer(server, recorder)
 	}
 	n.replica.RegisterRaftReceiver(server)
 }
 
-func (n *node) newClientServer(config transport.Config, healthServer *health.Server) *grpc.Server {
+func (n *node) newClientServer(config transport.Config, healthServer *health.Server, recorder *tokenHoldingRecorder) *grpc.Server {
 	server := transport.NewClientServer(config, grpc.WaitForHandlers(true),
 		grpc.ChainUnaryInterceptor(audit.Intercept, n.interceptAcceptRestore, (&snapshotRouter{node: n}).routeSnapshotCall,
 			n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept, n.admitUnaryCall))
@@ -63,7 +63,7 @@ func (n *node) newClientServer(config transport.Config, healthServer *health.Ser
 	grpc_health_v1.RegisterHealthServer(controlLimiter, healthServer)
 	reflection.Register(controlLimiter)
 	// The peer marker selects only the receive window, so a caller with the node role need not send it.
-	n.registerPeerServices(server)
+	n.registerPeerServices(server, recorder)
 	clustergrpc.RegisterBackupServer(server,
 		backupServer{Server: grpcpeer.Server{PeerService: n.replica.GetMoves().GetPeerService()}, node: n})
 	return server
@@ -73,11 +73,13 @@ func (n *node) newClientServer(config transport.Config, healthServer *health.Ser
 func (n *node) serve(
 	shutdown context.Context, transportConfig transport.Config, listener, httpListener net.Listener,
 ) error {
+	// Both servers have the peer services, and must share the tokens.
+	recorder := &tokenHoldingRecorder{RecorderServer: control.RecorderServer{Service: n.control}, replica: n.replica}
 	healthServer := health.NewServer()
 	// The default is SERVING, which a probe could see before publishHealth runs.
 	healthServer.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	serverForClients, serverForPeers :=
-		n.newClientServer(transportConfig, healthServer), n.newPeerServer(transportConfig)
+		n.newClientServer(transportConfig, healthServer, recorder), n.newPeerServer(transportConfig, recorder)
 	clientListener, peerListener, bulkListener := sharedport.SplitListener(n.connections.WrapListener(listener))
 	httpServer := n.newHTTPServer()
 	running, stop := context.WithCancel(context.WithoutCancel(shutdown))

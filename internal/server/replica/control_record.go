@@ -72,6 +72,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 		request := &clusterpb.GetGroupProgressRequest{
 			Group: r.config.Group, NodeId: r.config.NodeID, Incarnation: admission.GetIncarnation(evidence.Metadata.InitialMembers),
 			RestoreCount: r.peers.restoreCount, IsLogUnproven: !evidence.Proof.IsProven && !r.IsRunning(),
+			ReplicaId: evidence.Metadata.ReplicaId, StartId: evidence.StartID,
 		}
 		if decision.IsReported {
 			summary = r.summarizeLog(summary)

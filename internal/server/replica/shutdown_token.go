@@ -66,7 +66,8 @@ func (r *Replica) storeShutdownToken(ctx context.Context) {
 	offer := r.GetStatus()
 	offer.OfferedToken = token
 	r.peers.exchangeWithRecentPeers(ctx, offer)
-	if evidence := r.collectEvidence(); !evidence.IsTokenHeld(token) {
+	// Peers that are stopping too refuse, so the control group is asked last.
+	if evidence := r.collectEvidence(); !evidence.IsHeldByEveryPeer(token) || token.IsHeldByControl && !r.offerTokenToControl(ctx, token) {
 		return
 	}
 	r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) { metadata.ShutdownToken = token })
@@ -74,7 +75,21 @@ func (r *Replica) storeShutdownToken(ctx context.Context) {
 		r.logger.Warn("cannot store the shutdown token", "error", err)
 		return
 	}
-	r.logger.Info("stored a shutdown token, because a voter is absent; keep the other nodes running until this one is back")
+	if !token.IsHeldByControl {
+		r.logger.Info("stored a shutdown token, because a voter is absent; keep the other nodes running until this one is back")
+	}
+}
+
+func (r *Replica) offerTokenToControl(ctx context.Context, token *clusterpb.ShutdownToken) (isHeld bool) {
+	if r.config.GetGroupProgress == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	progress, err := r.config.GetGroupProgress(ctx, &clusterpb.GetGroupProgressRequest{
+		Group: r.config.Group, NodeId: r.config.NodeID, ReplicaId: r.peers.getReplicaID(), StartId: token.StartId, OffersToken: true,
+	})
+	return err == nil && progress.TokenStartId == token.StartId
 }
 
 // exchangeWithRecentPeers makes one exchange with each member that has answered lately. run must have returned.

@@ -33,6 +33,20 @@ func TestCleanRebootsBesideADeadNodeNeedNoOperator(t *testing.T) {
 	c.checkReplicas(records.partition, sourceGroup)
 }
 
+func TestCleanRebootNeedsNoOperatorIfAPeerDiesMeanwhile(t *testing.T) {
+	c := startCluster(t)
+	records, nodeIDs := c.newRecordSet("resident", sourceGroup), listInitialMembers(sourceGroup)
+	records.putRecord("key", "old")
+	c.waitUntilCurrent(sourceGroup)
+	c.applyToNodes(c.TerminateNode, nodeIDs[0])
+	records.putRecord("key", "new")
+	c.applyToNodes(c.KillNode, nodeIDs[1])
+	c.applyToNodes(c.rebootHost, nodeIDs[0])
+	c.applyToNodes(c.StartNode, nodeIDs[0])
+	c.waitUntil(func() error { return c.checkReadiness(nodeIDs[0]) })
+	records.checkRecords(sourceGroup)
+}
+
 // The holder is paused while the other two nodes write.
 func TestImageWithAShutdownTokenDoesNotVoteOnceItsNodeHasRun(t *testing.T) {
 	c := startCluster(t)
