@@ -18,7 +18,7 @@ column is from an execution trace of the leader over 1 s, in which the neighbor 
 
 Only the scans' delay was in a queue that a fair order could fix. Under writes, a read waited for its round, and so for the Raft loop, the followers and the cores.
 
-## Options
+## The first design: a rate limit
 
 Only the last row was built, together with a fair read queue. The others were rejected by reasoning.
 
@@ -29,7 +29,7 @@ Only the last row was built, together with a fair read queue. The others were re
 | A small fixed window for a partition's writes | Its rate falls with the latency, so a slow disk would refuse normal traffic. |
 | A target for the node's CPU use | Batching makes that use a poor measure: [2.7 cores at 11,500 requests/s, and 3.5 at three times as many](foreground-cost.md). |
 | A limit whenever neighbors are slow | A noisy host would cause refusals. |
-| **A rate limit in measured time, for a partition that has a backlog, exceeds its usual traffic, and slows its neighbors** | [architecture.md](../docs/architecture.md#fair-shares) has its rules. |
+| **A rate limit in measured time, for a partition that has a backlog, exceeds its usual traffic, and slows its neighbors** | It was built, missed the goal, and was replaced by [a window](#the-second-design-a-window). |
 
 Each flow of a limited partition has a next start time, so a call is delayed or refused at its arrival, and no queue is kept. The time of a read is that for which it holds a slot, and
 that of a write is the store's check and apply. Both are wall-clock times: they include waiting for the disk and for a core, and count parallel reads of a batch once. The time outside the store
@@ -37,7 +37,7 @@ is a constant of 5 or 10 µs for each call or KiB. `used_cores` divides the proc
 
 A batch is one log entry and one apply, so no rate makes a large one harmless. The node therefore suggests 16 KiB beside other partitions, and `import` divides its batches.
 
-## What failed
+### What failed
 
 The first five were found by the simulation in `fairshare`, whose cores have one queue, and the others on real processes.
 
@@ -54,7 +54,7 @@ The first five were found by the simulation in `fairshare`, whose cores have one
 | The client counts attempts when they end, and forgets after 250 ms | Its refused calls returned together | It counts at the start, and forgets after 1 s |
 | Calls are unary until the stream is open | A new client could send thousands, each many times as costly | After 8, they wait up to 100 ms for the stream |
 
-## Results
+### Its results
 
 `bench overload --profile reference` on a quiet machine of 32 cores, one run each, over the first 8 s of five times the capacity. This build had only the first four changes of the table
 above and the seventh. No request of a neighbor failed.
@@ -67,3 +67,38 @@ above and the seventh. No request of a neighbor failed.
 | `import`, five at once | 5.7 to 10.8 | 6.1 to 11.5 | Overstated: it counts buffered input |
 | `graph` | 5.9 to 62 | 6.5 to 62 | 6% |
 | `graph`, from a cutover | 5.6 to 159 | 6.1 to 135 | 4% |
+
+## The second design: a window
+
+### Where the neighbors still waited
+
+The same benchmark, with one core for each replica and a fourth for both generators. The neighbors sent 1,000 reads and 200 writes a second.
+
+| Overload | Read p99 without it, ms | In its first second | In each later second | Goodput |
+| --- | --- | --- | --- | --- |
+| `gets` | 4.6 | 46 | 5.0 to 7.0 | 21% |
+| `scans` | 4.8 | 21 | 4.7 to 17.7 | 12% |
+| `writes` | 4.6 | 103 | 4.2 to 10.0 | 5% |
+
+The generator's send delay was 0.12 ms, and it has its own process and connections, so neither was the cause. The first second alone set the p99 of all eight.
+It had three causes:
+
+- The limit needed measured harm, and the pacing before it began only above 10 ms of backlog, at a rate that doubled.
+- `GetWritePosition` used no share, and each write of a burst made that call by itself: 20,586 of them in one run. A burst now shares one, and the run had 16.
+- A new client's calls waited 100 ms for its stream, and then became unary calls all at once. They now do so 0.25 ms apart.
+
+The controller then paid for that second with a cut to its lowest limit, from which it rose by 15% a second. It did the same after one stall to a partition that had just
+moved, and so had no usual traffic.
+
+### Why a window
+
+A rate that is slightly too high fills every queue, so it has to be found by feedback. A window is a bound on those queues by itself: if the cost of a call is
+underestimated twofold, a neighbor waits twice as long, and the partition's rate falls by itself. It needs no trigger, and a stall changes nothing in it.
+
+The first design had rejected a window because a slow disk would make it refuse normal traffic. So a call may also start on a credit that grows at 1.25 times the partition's usual rate.
+The window is proportional to the neighbors' baseline, because the promise is. Feedback remains only to lend, and to take at most half.
+
+| Tried | Result | Now |
+| --- | --- | --- |
+| Equal windows for two overloaded partitions | 46% and 49% of the simulated node: a rate is a window divided by a latency | A weight makes their usages converge |
+| Learn a baseline once the backlog from before the window has drained | A neighbor's first calls ended in the same interval. Its baseline was 135 ms, and the window as large. | They are ignored for 60 ms more |

@@ -277,6 +277,12 @@ permits exactly that package. It still fails for any other, also one that `move/
 | The other tests of `readlimit` | They name a partition and release a slot. No check changed. |
 | `TestLoadDividesCPUTimeByRequestCount` | Now `TestLoadDividesCPUTimeByMeasuredTime`, because that division was replaced. |
 | Four tests of `fairshare`, during its design | The recovery from other latency gets 30 s instead of 20. A neighbor that starts during an overload is measured after 0.5 s, and one beside two overloads after both onsets. A jump from no traffic to half of the node may have 200 refusals. |
+| The same four, with windows | All are strict again: 20 s, both measurements from the neighbor's first call, and no refusal. The first two relaxations had hidden the rate limit's late start and slow rise. |
+| `TestOnsetOfAnOverloadDelaysTheNeighborBriefly` | 30 ms instead of 60. |
+| `TestWaitingBytesOfAPartitionAreBounded`, `TestOneSlowWriteDoesNotBlockLaterBatches`, `TestLimitAndShareEndAfterTheOverload`, `TestLimitEndsWithoutSuccessfulCalls` | They set or read a rate limit, and now check the same of a window. The third allows 2 s instead of 6. |
+| `TestOverloadedPartitionIsHeldToItsShareBeforeAndAfterItsMove` | It reads the renamed metric. No check changed. |
+| `fault-test` | Half of its reads go to followers, and each partition has a second recorder, for conditional batches. |
+| `partition`'s model test | A seventh of its writes have several conditions. |
 
 ## Review of the changes for pacing, routing, fair shares and the earlier reviewers' own changes
 
