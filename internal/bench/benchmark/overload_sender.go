@@ -71,7 +71,7 @@ func (k overloadKind) getUnit() string {
 
 // OverloadResult describes the requests of the overloaded partition. Only Goodput omits the time before a cutover.
 type OverloadResult struct {
-	// Goodput is in OverloadReport.Unit. An import's is the rate at which it reads its input.
+	// Goodput is in OverloadReport.Unit. An import's is that of the last bulkmoverpb.LoadInterval.
 	Goodput         float64 `json:"goodput"`
 	SuccessfulP99Ms Number  `json:"successful_p99_ms"`
 	// FailureCount counts the requests that were sent and failed after their retries.
@@ -117,7 +117,7 @@ func (s *overloadSender) performStep(ctx context.Context, step overloadStep) (an
 		s.markInterval()
 		return nil, nil
 	case stepStop:
-		return s.finishOverload()
+		return s.finishOverload(ctx)
 	default:
 		return nil, s.environment.verifyPartitions(ctx, []partition{s.partition}, true)
 	}
@@ -125,13 +125,20 @@ func (s *overloadSender) performStep(ctx context.Context, step overloadStep) (an
 
 func (s *overloadSender) markInterval() { s.markedAt, s.markedCount = time.Now(), s.servedCount.Load() }
 
-// getServedRate returns the rate since markInterval, in the kind's unit.
-func (s *overloadSender) getServedRate() float64 {
+// getServedRate returns the rate since markInterval, in the kind's unit. An import buffers its input, so its rate is the
+// one that the group reports.
+func (s *overloadSender) getServedRate(ctx context.Context) (float64, error) {
+	if s.Kind == "import" {
+		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+		defer cancel()
+		described, err := s.environment.client.Admin().GetPartition(ctx, &bulkmoverpb.PartitionRequest{Name: s.partition.Partition})
+		return described.GetLoad().GetWriteBytesPerSecond() / 1e6, err
+	}
 	rate := float64(s.servedCount.Load()-s.markedCount) / time.Since(s.markedAt).Seconds()
 	if overloadKinds[s.Kind].write != nil {
-		return rate / 1e6
+		return rate / 1e6, nil
 	}
-	return rate
+	return rate, nil
 }
 
 func (s *overloadSender) measureServedRate(ctx context.Context, warmup, duration time.Duration) (float64, error) {
@@ -139,8 +146,10 @@ func (s *overloadSender) measureServedRate(ctx context.Context, warmup, duration
 		return 0, err
 	}
 	s.markInterval()
-	err := sleepUntil(ctx, s.markedAt.Add(duration))
-	return s.getServedRate(), err
+	if err := sleepUntil(ctx, s.markedAt.Add(duration)); err != nil {
+		return 0, err
+	}
+	return s.getServedRate(ctx)
 }
 
 func (s *overloadSender) measureCapacity(ctx context.Context) (capacity float64, err error) {
@@ -197,9 +206,9 @@ func (s *overloadSender) stopTraffic() error {
 	return s.traffic.stop()
 }
 
-func (s *overloadSender) finishOverload() (OverloadResult, error) {
-	result := OverloadResult{Goodput: s.getServedRate()}
-	err := s.stopTraffic()
+func (s *overloadSender) finishOverload(ctx context.Context) (result OverloadResult, err error) {
+	result.Goodput, err = s.getServedRate(ctx)
+	err = errors.Join(err, s.stopTraffic())
 	latencies := &s.batches
 	for _, stream := range s.traffic.results {
 		for _, second := range stream.Latencies {
@@ -263,7 +272,6 @@ func (s *overloadSender) runImport(ctx context.Context, _ workload.Store, rank u
 		if _, err := writer.Write(line); err != nil || ctx.Err() != nil {
 			break // Flush returns the same error.
 		}
-		s.servedCount.Add(int64(len(key) + len(value)))
 	}
 	if err := errors.Join(writer.Flush(), input.Close(), command.Wait()); err != nil {
 		return fmt.Errorf("run %s import: %w; its output ends with %q", s.Binary, err,

@@ -3,11 +3,14 @@ package multiplex
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 )
 
 func TestBacklogOfOnePartitionDoesNotStopAnother(t *testing.T) {
@@ -50,6 +53,43 @@ func TestBacklogOfOnePartitionDoesNotStopAnother(t *testing.T) {
 			return false
 		}
 	})
+}
+
+func TestCallsOverTheWindowWaitOrAreRefusedAndReleaseTheirMemory(t *testing.T) {
+	const callCount = 1000
+	resume := make(chan struct{})
+	var startedCount, servedCount, refusedCount atomic.Int64
+	server := newTestServer(t, func(context.Context, Method, []byte) (proto.Message, error) {
+		startedCount.Add(1)
+		<-resume
+		return &bulkmoverpb.ScanResponse{}, nil
+	})
+	shares := fairshare.New(fairshare.Host{CoreCount: 1, IsOwned: func(string) bool { return true }})
+	server.handler.Shares = shares
+	client := openClient(t, server.Serve)
+	shares.Admit(time.Now().Add(time.Hour), fairshare.Call{RangeName: "neighbor"}) // It stays light throughout.
+	var callers sync.WaitGroup
+	for range callCount {
+		callers.Go(func() {
+			call, err := client.Start(t.Context(), bulkmoverpb.CallBatch_Call_METHOD_SCAN, &bulkmoverpb.ScanRequest{Partition: "hot"})
+			if err == nil {
+				err = call.Wait(t.Context(), &bulkmoverpb.ScanResponse{})
+			}
+			if err == nil {
+				servedCount.Add(1)
+			} else if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED {
+				refusedCount.Add(1)
+			}
+		})
+	}
+	waitUntil(t, "the excess is refused", func() bool { return refusedCount.Load() > callCount*3/4 && startedCount.Load() > 0 })
+	windowCount := startedCount.Load()
+	close(resume)
+	callers.Wait()
+	if served := servedCount.Load(); windowCount > 20 || served < 100 || served+refusedCount.Load() != callCount || server.runningBytes.Load() != 0 {
+		t.Errorf("%d calls ran at once, %d were served and %d refused, and %d bytes remain; expected at most 20, 100 or more, the rest and 0",
+			windowCount, served, refusedCount.Load(), server.runningBytes.Load())
+	}
 }
 
 // A request must not be charged to one partition and served by another.
