@@ -20,9 +20,9 @@ func newFaultTestCommand() *cobra.Command {
 	var config faulttest.Config
 	cmd := &cobra.Command{
 		Use:   "fault-test [flags] [-- NODE_FLAGS...]",
-		Short: "Move partitions under load and random faults in a temporary cluster, and check every answer",
-		Long: `Start 12 nodes on free loopback ports, and move partitions between three groups while clients read and
-write them. Meanwhile nodes are killed, paused, cut off and replaced, and their disks are slowed, filled,
+		Short: "Move and split partitions under load and random faults in a temporary cluster, and check every answer",
+		Long: `Start 12 nodes on free loopback ports, and split and move partitions between three groups while clients read
+and write them. Meanwhile nodes are killed, paused, cut off and replaced, and their disks are slowed, filled,
 wiped, rolled back and corrupted. Nodes and whole groups also start as after a reboot, on earlier copies
 of their directories, and without their volumes. The run ends once the moves have completed and every kind
 of fault has fired, or at the first violation.

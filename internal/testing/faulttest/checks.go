@@ -24,13 +24,19 @@ const membersPerGroup = 3
 // verifyPartition rescans the replicas, and ends the run if one that answers differs.
 func (r *run) verifyPartition(ctx context.Context, partition *testPartition) (*bulkmoverpb.Verification, error) {
 	verification, err := r.admin.VerifyPartition(ctx, &bulkmoverpb.PartitionRequest{Name: partition.name})
-	for _, replica := range verification.GetReplicas() {
-		if replica.Error != "" {
-			continue
-		}
-		r.addCount(sectionRequests, "replica rescans", 1)
-		if replica.Digest != verification.Digest {
-			r.fail(fmt.Errorf("the replicas of partition %s differ: %v", partition.name, verification))
+	parts := verification.GetRanges()
+	if len(parts) == 0 {
+		parts = []*bulkmoverpb.Verification{verification}
+	}
+	for _, part := range parts {
+		for _, replica := range part.GetReplicas() {
+			if replica.Error != "" {
+				continue
+			}
+			r.addCount(sectionRequests, "replica rescans", 1)
+			if replica.Digest != part.Digest {
+				r.fail(fmt.Errorf("the replicas of partition %s differ: %v", partition.name, part))
+			}
 		}
 	}
 	return verification, err
@@ -79,7 +85,7 @@ func (r *run) checkFinalContent(partition *testPartition) error {
 	var verification *bulkmoverpb.Verification
 	if err := r.waitUntil("every replica of "+partition.name+" is rescanned", func(ctx context.Context) (err error) {
 		if verification, err = r.verifyPartition(ctx, partition); err == nil &&
-			(!verification.Consistent || len(verification.Replicas) != membersPerGroup) {
+			(!verification.Consistent || len(verification.Replicas) != membersPerGroup*len(partition.listRanges())) {
 			err = fmt.Errorf("the result is {%v}", verification)
 		}
 		return err
@@ -135,11 +141,13 @@ func computeDigest(records []*bulkmoverpb.Record) string {
 	return fmt.Sprintf("%016x%016x", high, low)
 }
 
-// checkDirectoriesClean requires no staged file, and one store for each partition of a node's group.
+// checkDirectoriesClean requires no staged file, and one store for each range of a node's group.
 func (r *run) checkDirectoriesClean(context.Context) error {
 	storeCounts := map[uint64]int{0: 1}
 	for _, partition := range r.partitions {
-		storeCounts[partition.group.Load()]++
+		for _, part := range partition.listRanges() {
+			storeCounts[part.group.Load()]++
+		}
 	}
 	for _, node := range r.nodes.listAllMembers() {
 		if staged := listFiles(filepath.Join(node.DataDirectory, "staging")); len(staged) > 0 {

@@ -1,4 +1,4 @@
-// Package faulttest moves partitions between the groups of a real local cluster, under client load
+// Package faulttest splits partitions and moves them between the groups of a real local cluster, under client load
 // and random faults, and checks every answer.
 //
 // It uses only what a user has: the client, the command line, /readyz, the logs and the data
@@ -161,6 +161,9 @@ func (r *run) runPhases() {
 	faultContext, stopFaults := context.WithCancel(r.ctx)
 	for _, partition := range r.partitions[:min(len(r.partitions), movingPartitionCount)] {
 		movesAndFaults.Go(func() { r.runMoves(faultContext, partition) })
+	}
+	if len(r.partitions) > 0 && r.partitions[len(r.partitions)-1].isSplitting {
+		movesAndFaults.Go(func() { r.runSplits(faultContext, r.partitions[len(r.partitions)-1]) })
 	}
 	for worker := range r.config.ConcurrentFaults {
 		movesAndFaults.Go(func() { r.runFaults(faultContext, r.newRandom(fmt.Sprint("faults ", worker))) })

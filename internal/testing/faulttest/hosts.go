@@ -187,7 +187,7 @@ func (f *fault) restoreGroupCopies(isRebooted bool) (bool, error) {
 // waitForWrites returns once the group's fixed partition has advanced by minLostVersionCount.
 func (f *fault) waitForWrites(group uint64) error {
 	for _, partition := range f.partitions[movingPartitionCount:] {
-		if partition.group.Load() != group {
+		if partition.isSplitting || !partition.hasRangeIn(group) {
 			continue
 		}
 		expectedVersion := partition.raiseVersion(0) + minLostVersionCount

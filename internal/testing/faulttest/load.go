@@ -31,9 +31,10 @@ const (
 type testPartition struct {
 	name  string
 	model *model
-	// group is the owner after the latest move that has ended, and move is the one in progress.
-	group atomic.Uint64
-	move  atomic.Pointer[bulkmoverpb.Move]
+	// isSplitting is set if the run splits the partition. Its ranges then count their versions separately.
+	isSplitting bool
+	// move is the one in progress.
+	move atomic.Pointer[bulkmoverpb.Move]
 	// latestRow is the row of the latest batch, which readers race with.
 	latestRow atomic.Int64
 	// history is set when runLoad returns.
@@ -42,16 +43,21 @@ type testPartition struct {
 	mutex sync.Mutex
 	// version is the highest that a response has carried.
 	version uint64
+	// ranges is in key order.
+	ranges []*testRange
 }
 
-// createPartitions loads the partitions that move, and then one for each group that stays.
+// createPartitions loads the partitions that move, then one for each group that stays, and then one that is split.
 func (r *run) createPartitions() error {
-	for index := range movingPartitionCount + dataGroupCount {
+	for index := range movingPartitionCount + dataGroupCount + 1 {
 		partition := &testPartition{name: fmt.Sprint("moving-", index), model: newModel(movingRowCount)}
-		if index >= movingPartitionCount {
+		if index == movingPartitionCount+dataGroupCount {
+			partition.name, partition.isSplitting = "splitting", true
+		} else if index >= movingPartitionCount {
 			partition = &testPartition{name: fmt.Sprint("fixed-", index), model: newModel(fixedRowCount)}
 		}
-		partition.group.Store(uint64(index%dataGroupCount + 1))
+		partition.ranges = []*testRange{{}}
+		partition.ranges[0].group.Store(uint64(index%dataGroupCount + 1))
 		if err := r.loadPartition(partition); err != nil {
 			return fmt.Errorf("load partition %s: %w", partition.name, err)
 		}
@@ -64,7 +70,7 @@ func (r *run) loadPartition(partition *testPartition) error {
 	ctx, cancel := context.WithTimeout(r.ctx, progressTimeout)
 	defer cancel()
 	if _, err := r.admin.CreatePartition(ctx,
-		&bulkmoverpb.CreatePartitionRequest{Name: partition.name, Group: partition.group.Load()}); err != nil {
+		&bulkmoverpb.CreatePartitionRequest{Name: partition.name, Group: partition.ranges[0].group.Load()}); err != nil {
 		return err
 	}
 	random := r.newRandom("load " + partition.name)
@@ -79,7 +85,13 @@ func (r *run) loadPartition(partition *testPartition) error {
 			return err
 		}
 	}
-	return nil
+	if !partition.isSplitting {
+		return nil
+	}
+	_, err := r.admin.SetAtomicPrefix(ctx, &bulkmoverpb.SetAtomicPrefixRequest{
+		Name: partition.name, AtomicPrefix: &bulkmoverpb.AtomicPrefix{Length: uint32(rowPrefixBytes)},
+	})
+	return err
 }
 
 // runLoad sends batches, scans, snapshot scans and contended operations on keys and on pairs of keys until ctx ends.
@@ -172,6 +184,14 @@ func (r *run) scanRows(ctx context.Context, partition *testPartition, start, end
 	if err := partition.checkVersion(page.Version, earlierVersion); err != nil {
 		return err
 	}
+	// A page ends with its range.
+	for records := page.Records; partition.isSplitting && len(page.NextKey) > 0; page.Records = records {
+		page, err = r.loadClient.Scan(ctx, &bulkmoverpb.ScanRequest{Partition: partition.name, StartKey: page.NextKey, EndKey: formatKey(end, 0)})
+		if outcome, err := r.recordOutcome("scan", err); outcome != history.OutcomeOK {
+			return err
+		}
+		records = append(records, page.Records...)
+	}
 	return checkRecords(page.Records)
 }
 
@@ -204,7 +224,7 @@ func (p *testPartition) raiseVersion(version uint64) uint64 {
 
 // checkVersion extends the order of requests across keys: the version counts all of a partition's writes.
 func (p *testPartition) checkVersion(version, minVersion uint64) error {
-	if p.raiseVersion(version); version < minVersion {
+	if p.raiseVersion(version); version < minVersion && !p.isSplitting {
 		return fmt.Errorf("a response has version %d; the responses before its request require at least %d",
 			version, minVersion)
 	}

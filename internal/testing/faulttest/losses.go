@@ -110,7 +110,7 @@ func (f *fault) damageData(subdirectory string, damage damageFunction) (hasFired
 	for _, partition := range f.partitions {
 		err = errors.Join(err, f.waitUntil(fmt.Sprintf("node %d has rescanned %s", f.node.ID, partition.name),
 			func(ctx context.Context) error {
-				if partition.group.Load() != f.node.Group {
+				if !partition.hasRangeIn(f.node.Group) {
 					return nil
 				}
 				verification, err := f.verifyPartition(ctx, partition)

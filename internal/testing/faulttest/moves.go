@@ -42,29 +42,35 @@ const (
 func (r *run) runMoves(ctx context.Context, partition *testPartition) {
 	random := r.newRandom("moves " + partition.name)
 	for sequence := 0; ctx.Err() == nil; sequence++ {
-		action := actionNone
-		if missing := r.listMissing(sectionActions, operatorActions); len(missing) > 0 {
-			action = drawElement(random, missing)
-		} else if random.IntN(2) == 0 {
-			action = drawElement(random, operatorActions)
-		}
-		request := &bulkmoverpb.StartMoveRequest{
-			Partition: partition.name, RequestId: fmt.Sprint(partition.name, "/", sequence),
-			DestinationGroup: (partition.group.Load()+random.Uint64N(dataGroupCount-1))%dataGroupCount + 1,
-			Options: &bulkmoverpb.MoveOptions{
-				HoldCutover: action == actionManualCutover, MaxRate: drawElement(random, []uint64{0, 0, 3e6}),
-			},
-		}
-		if action == actionReverse || action == actionFinalize {
-			request.Options.KeepSourceMs = uint64(keepSourceTime.Milliseconds())
-		}
-		move, err := r.runMove(random, partition, request, action)
-		if err == nil && isCompleted(move) && request.Options.KeepSourceMs > 0 {
-			err = r.endRetention(random, partition, move, action)
-		}
-		if err != nil {
-			r.fail(fmt.Errorf("move of partition %s: %w", partition.name, err))
-		}
+		r.moveRange(random, partition, nil, sequence)
+	}
+}
+
+// moveRange makes one move with a random action. rangeKey is nil if the run does not split the partition.
+func (r *run) moveRange(random *rand.Rand, partition *testPartition, rangeKey []byte, sequence int) {
+	moved, _ := partition.findRange(rangeKey)
+	action := actionNone
+	if missing := r.listMissing(sectionActions, operatorActions); len(missing) > 0 {
+		action = drawElement(random, missing)
+	} else if random.IntN(2) == 0 {
+		action = drawElement(random, operatorActions)
+	}
+	request := &bulkmoverpb.StartMoveRequest{
+		Partition: partition.name, RangeKey: rangeKey, RequestId: fmt.Sprint(partition.name, "/", sequence),
+		DestinationGroup: (moved.group.Load()+random.Uint64N(dataGroupCount-1))%dataGroupCount + 1,
+		Options: &bulkmoverpb.MoveOptions{
+			HoldCutover: action == actionManualCutover, MaxRate: drawElement(random, []uint64{0, 0, 3e6}),
+		},
+	}
+	if action == actionReverse || action == actionFinalize {
+		request.Options.KeepSourceMs = uint64(keepSourceTime.Milliseconds())
+	}
+	move, err := r.runMove(random, partition, request, action)
+	if err == nil && isCompleted(move) && request.Options.KeepSourceMs > 0 {
+		err = r.endRetention(random, partition, rangeKey, move, action)
+	}
+	if err != nil {
+		r.fail(fmt.Errorf("move of partition %s: %w", partition.name, err))
 	}
 }
 
@@ -73,10 +79,10 @@ func isCompleted(move *bulkmoverpb.Move) bool {
 }
 
 // endRetention reverses a completed move that keeps its source copy, or releases that copy.
-func (r *run) endRetention(random *rand.Rand, partition *testPartition, move *bulkmoverpb.Move, action string) error {
+func (r *run) endRetention(random *rand.Rand, partition *testPartition, rangeKey []byte, move *bulkmoverpb.Move, action string) error {
 	r.sleep(drawDuration(random, maxActionDelay))
 	if action == actionReverse {
-		request := &bulkmoverpb.StartMoveRequest{ReversesMoveId: move.Id, RequestId: fmt.Sprint("reverse/", move.Id)}
+		request := &bulkmoverpb.StartMoveRequest{ReversesMoveId: move.Id, RangeKey: rangeKey, RequestId: fmt.Sprint("reverse/", move.Id)}
 		reverse, err := r.runMove(random, partition, request,
 			drawElement(random, []string{actionNone, actionNone, actionPause, actionCancel}))
 		if err != nil {
@@ -95,16 +101,21 @@ func (r *run) endRetention(random *rand.Rand, partition *testPartition, move *bu
 func (r *run) runMove(
 	random *rand.Rand, partition *testPartition, request *bulkmoverpb.StartMoveRequest, action string,
 ) (*bulkmoverpb.Move, error) {
+	moved, _ := partition.findRange(request.RangeKey)
+	start, countName := r.admin.StartMove, countCompleted
+	if partition.isSplitting {
+		start, countName = r.admin.StartRangeMove, countRangeMoves
+	}
 	var move *bulkmoverpb.Move
 	if err := r.waitUntil("move "+request.RequestId+" starts", func(ctx context.Context) (err error) {
-		move, err = r.admin.StartMove(ctx, request)
+		move, err = start(ctx, request)
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	r.events.Printf("move %d of %s from group %d to %d started; action: %s; reverses: %d",
-		move.Id, partition.name, move.SourceGroup, move.DestinationGroup, action, move.ReversesMoveId)
-	if expected := partition.group.Load(); move.SourceGroup != expected {
+		move.Id, move.Partition, move.SourceGroup, move.DestinationGroup, action, move.ReversesMoveId)
+	if expected := moved.group.Load(); move.SourceGroup != expected {
 		return nil, fmt.Errorf("move %d has source group %d; expected %d", move.Id, move.SourceGroup, expected)
 	}
 	partition.move.Store(move)
@@ -126,8 +137,8 @@ func (r *run) runMove(
 		return nil, fmt.Errorf("move %d completed with digests %q and %q",
 			move.Id, progress.SourceDigest, progress.DestinationDigest)
 	case isCompleted(move):
-		partition.group.Store(move.DestinationGroup)
-		r.addCount(sectionMoves, countCompleted, 1)
+		moved.group.Store(move.DestinationGroup)
+		r.addCount(sectionMoves, countName, 1)
 	case reasonIndex < 0:
 		return nil, fmt.Errorf("move %d was aborted: %s", move.Id, progress.AbortReason)
 	default:

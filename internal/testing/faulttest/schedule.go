@@ -223,7 +223,7 @@ func (r *run) waitForCoverage() error {
 	var deadline time.Time
 	for fewestRemaining := -1; r.ctx.Err() == nil; r.sleep(pollInterval) {
 		missing := slices.Concat(r.listMissing(sectionFaults, faultNames),
-			r.listMissing(sectionActions, operatorActions),
+			r.listMissing(sectionActions, operatorActions), r.listMissing(sectionMoves, []string{countSplits, countRangeMoves}),
 			r.listMissing(sectionTriggers, []string{triggerControl, triggerCopy, triggerCutover}))
 		moveCount := max(0, r.config.MoveCount-r.getCount(sectionMoves, countCompleted))
 		switch remaining := moveCount + len(missing); {

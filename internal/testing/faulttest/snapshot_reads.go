@@ -35,7 +35,7 @@ func (r *run) scanSnapshotTwice(ctx context.Context, random *rand.Rand, partitio
 	if err := partition.checkVersion(snapshot.GetVersion(), earlierVersion); err != nil {
 		return err
 	}
-	first, isComplete, err := r.scanSnapshotRows(ctx, random, snapshot, start, end)
+	first, isComplete, err := r.scanSnapshotRows(ctx, random, partition, snapshot, start, end)
 	if !isComplete {
 		return err
 	}
@@ -43,7 +43,7 @@ func (r *run) scanSnapshotTwice(ctx context.Context, random *rand.Rand, partitio
 		return fmt.Errorf("the snapshot at version %d: %w", snapshot.GetVersion(), err)
 	}
 	_ = notify.Sleep(ctx, drawDuration(random, maxSnapshotPause)) // The next scan fails if ctx has ended.
-	second, isComplete, err := r.scanSnapshotRows(ctx, random, snapshot, start, end)
+	second, isComplete, err := r.scanSnapshotRows(ctx, random, partition, snapshot, start, end)
 	if isComplete && !slices.EqualFunc(first, second, func(a, b *bulkmoverpb.Record) bool { return proto.Equal(a, b) }) {
 		return fmt.Errorf("two scans of rows [%d, %d) of the snapshot at version %d differ", start, end, snapshot.GetVersion())
 	}
@@ -52,7 +52,7 @@ func (r *run) scanSnapshotTwice(ctx context.Context, random *rand.Rand, partitio
 
 // scanSnapshotRows reads pages that end within rows. It returns an error only for a violation.
 func (r *run) scanSnapshotRows(
-	ctx context.Context, random *rand.Rand, snapshot *client.Snapshot, start, end int,
+	ctx context.Context, random *rand.Rand, partition *testPartition, snapshot *client.Snapshot, start, end int,
 ) (records []*bulkmoverpb.Record, isComplete bool, _ error) {
 	for startKey := formatKey(start, 0); len(startKey) > 0; {
 		page, err := snapshot.Scan(ctx, &bulkmoverpb.ScanRequest{
@@ -65,7 +65,7 @@ func (r *run) scanSnapshotRows(
 		if outcome, err := r.recordOutcome("snapshot page", err); outcome != history.OutcomeOK {
 			return nil, false, err
 		}
-		if page.Version != snapshot.GetVersion() {
+		if page.Version != snapshot.GetVersion() && !partition.isSplitting {
 			return nil, false, fmt.Errorf("a page has version %d; its snapshot has %d", page.Version, snapshot.GetVersion())
 		}
 		records, startKey = append(records, page.Records...), page.NextKey
