@@ -21,7 +21,7 @@ type edge struct{ subject, object string }
 
 func (g graph) getPartition(predicate string) string { return g.namespace + predicate }
 
-// addEdges writes edges atomically.
+// addEdges writes edges atomically. Once the predicate has an atomic prefix, they must have one subject.
 func (g graph) addEdges(ctx context.Context, predicate string, edges ...edge) error {
 	var mutations []*bulkmoverpb.Mutation
 	for _, added := range edges {

@@ -1,5 +1,6 @@
 // Command graph stores a social graph as one partition per predicate, and extends and traverses it
-// while one predicate moves from group 1 to group 2. It checks every answer and drops its partitions.
+// while one predicate moves from group 1 to group 2, and then while half of it moves back. It checks
+// every answer and drops its partitions.
 //
 //	bulkmover dev --dir /tmp/cluster    # in another terminal
 //	go run ./examples/graph
@@ -60,37 +61,74 @@ func runExample(ctx context.Context, cluster *client.Client, output io.Writer) (
 		return err
 	}
 	fmt.Fprintf(output, "Loaded %d people. Moving %s from group 1 to group 2.\n", personCount, g.getPartition(follows))
-	move, err := cluster.Admin().StartMove(ctx, &bulkmoverpb.StartMoveRequest{
-		Partition: g.getPartition(follows), DestinationGroup: 2,
-		Options: &bulkmoverpb.MoveOptions{MaxRate: moveBytesPerSecond},
+	visitorCount, err := traverseDuringMove(ctx, g, 0, output, func() (*bulkmoverpb.Move, error) {
+		return cluster.Admin().StartMove(ctx, &bulkmoverpb.StartMoveRequest{
+			Partition: g.getPartition(follows), DestinationGroup: 2, Options: &bulkmoverpb.MoveOptions{MaxRate: moveBytesPerSecond},
+		})
 	})
 	if err != nil {
 		return err
 	}
-	visitorCount := 0
-	for ; !client.HasEnded(move); visitorCount++ {
-		if err := g.addEdges(ctx, follows, edge{formatVisitor(visitorCount), formatPerson(visitorCount)}); err != nil {
-			return err
+	fmt.Fprintf(output, "Splitting %s, and moving its upper half to group 1.\n", g.getPartition(follows))
+	_, err = traverseDuringMove(ctx, g, visitorCount, output, func() (*bulkmoverpb.Move, error) {
+		return splitPredicate(ctx, g, follows, 1)
+	})
+	return err
+}
+
+// splitPredicate halves a predicate between two subjects, and starts to move the upper half to group.
+func splitPredicate(ctx context.Context, g graph, predicate string, group uint64) (*bulkmoverpb.Move, error) {
+	admin, name := g.cluster.Admin(), g.getPartition(predicate)
+	// From now on, each batch must write the edges of one subject.
+	if _, err := admin.SetAtomicPrefix(ctx,
+		&bulkmoverpb.SetAtomicPrefixRequest{Name: name, AtomicPrefix: &bulkmoverpb.AtomicPrefix{Delimiter: []byte{0}}}); err != nil {
+		return nil, err
+	}
+	plan, err := admin.PlanSplit(ctx, &bulkmoverpb.PlanSplitRequest{Name: name, Metric: bulkmoverpb.PlanSplitRequest_METRIC_SIZE})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := admin.SplitPartition(ctx, &bulkmoverpb.SplitPartitionRequest{Name: name, Key: plan.Key}); err != nil {
+		return nil, err
+	}
+	return admin.StartRangeMove(ctx, &bulkmoverpb.StartMoveRequest{
+		Partition: name, RangeKey: plan.Key, DestinationGroup: group, Options: &bulkmoverpb.MoveOptions{MaxRate: moveBytesPerSecond},
+	})
+}
+
+// traverseDuringMove adds and checks visitors from firstVisitor on, while startMove runs and until its move has ended.
+// It then checks all visitors again, and returns their number.
+func traverseDuringMove(
+	ctx context.Context, g graph, firstVisitor int, output io.Writer, startMove func() (*bulkmoverpb.Move, error),
+) (visitorCount int, err error) {
+	var move *bulkmoverpb.Move
+	moveErrors := make(chan error, 1)
+	go func() {
+		started, err := startMove()
+		if err == nil {
+			move, err = g.cluster.WaitForMove(ctx, started.Id, nil)
 		}
-		if err := checkVisitor(ctx, g, visitorCount); err != nil {
-			return err
-		}
-		if move, err = cluster.Admin().GetMove(ctx, &bulkmoverpb.MoveRequest{Id: move.Id}); err != nil {
-			return err
+		moveErrors <- err
+	}()
+	for visitorCount = firstVisitor; len(moveErrors) == 0 && err == nil; visitorCount++ {
+		if err = g.addEdges(ctx, follows, edge{formatVisitor(visitorCount), formatPerson(visitorCount)}); err == nil {
+			err = checkVisitor(ctx, g, visitorCount)
 		}
 	}
+	if err := errors.Join(err, <-moveErrors); err != nil {
+		return 0, err
+	}
 	if move.Progress.State != bulkmoverpb.MoveState_MOVE_STATE_COMPLETED {
-		return fmt.Errorf("move %d aborted: %s", move.Id, move.Progress.AbortReason)
+		return 0, fmt.Errorf("move %d aborted: %s", move.Id, move.Progress.AbortReason)
 	}
 	for visitor := range visitorCount {
 		if err := checkVisitor(ctx, g, visitor); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	fmt.Fprintf(output, "%d edges were added and traversed during the move, and again after it. Every answer was "+
-		"correct.\nThe cutover took %.0f ms.\n",
-		visitorCount, move.Progress.CutoverMs)
-	return nil
+		"correct.\nThe cutover took %.0f ms.\n", visitorCount-firstVisitor, move.Progress.CutoverMs)
+	return visitorCount, nil
 }
 
 func formatPerson(person int) string   { return fmt.Sprint("person-", person%personCount) }
