@@ -90,7 +90,7 @@ func (v topKeysView) writeTables(table *textTable) {
 	addRows := func(title string, keys []hotKeyView) {
 		table.addRow("PARTITION", title, "REQUESTS/S", "OF RANGE")
 		for _, key := range keys {
-			table.addRow(key.Partition, fmt.Sprintf("%.64q", key.key), textformat.FormatRequestRate(key.RequestsPerSecond),
+			table.addRow(key.Partition, fmt.Sprintf("%.64s", key.key), textformat.FormatRequestRate(key.RequestsPerSecond),
 				fmt.Sprintf("%.1f%%", 100*key.RangeShare))
 		}
 	}

@@ -247,7 +247,7 @@ func (n *fakeNode) DescribePartitions(
 		}
 		response.Partitions = append(response.Partitions, &bulkmoverpb.Partition{
 			Name: name, Group: n.id, Epoch: owned.Epoch, LogicalBytes: fakeLogicalBytes, StoredBytes: fakeStoredBytes,
-			Load: &bulkmoverpb.Load{UsedCores: fakePartitionCores},
+			Load: &bulkmoverpb.Load{UsedCores: fakePartitionCores}, Bounds: owned.Bounds, AtomicPrefix: owned.AtomicPrefix,
 		})
 	}
 	return response, nil
