@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/porchester-graph/bulkmover/internal/testing/s3server"
 )
 
 // requireSameContent requires that actual describes the records of partition name.
@@ -54,6 +56,12 @@ func TestBackupCommandsWithDirectory(t *testing.T) {
 	u.requireFailure("does not exist", "partition", "show", "from damage")
 	u.requireExit(u.newCommand("backup", "create", "http://example.org/../backed up", location), 0, "in full")
 	u.requireExit(u.newCommand("backup", "list", "ftp://host/path"), 2, "neither a directory nor")
+}
+
+func TestBackupCommandsWithS3(t *testing.T) {
+	u := useSharedCluster(t)
+	s3server.Start(t)
+	u.checkBackupCommands("s3://"+s3server.Bucket+"/prefix", "backed up to S3")
 }
 
 func TestBackupOfAllPartitionsRestoresIntoAnotherCluster(t *testing.T) {
