@@ -113,6 +113,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The latest cutover refused writes for more than 2 seconds."}
 
+      - alert: BulkmoverBackupOld
+        expr: time() - max by (cluster_id, partition) (bulkmover_last_backup_timestamp_seconds) > 36 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "The latest backup of {{ printf \"%q\" $labels.partition }} is over 36 hours old."}
+
       - alert: BulkmoverCertificateExpiring
         expr: (bulkmover_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: warning}

@@ -206,3 +206,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, node: "4"}
             exp_annotations: {summary: Node 4 is slower than its group's best; status names the reason.}
+
+  - interval: 4m
+    input_series:
+      - {series: 'bulkmover_last_backup_timestamp_seconds{cluster_id="a", partition="old"}', values: 0x600}
+      - {series: 'bulkmover_last_backup_timestamp_seconds{cluster_id="a", partition="daily"}', values: 0x359 86400x240}
+    alert_rule_test:
+      - {alertname: BulkmoverBackupOld, eval_time: 35h}
+      - alertname: BulkmoverBackupOld
+        eval_time: 37h
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: a, partition: old}
+            exp_annotations: {summary: The latest backup of "old" is over 36 hours old.}

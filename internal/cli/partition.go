@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +27,8 @@ type partitionView struct {
 	// AtomicPrefix is empty until it is declared.
 	AtomicPrefix string      `json:"atomic_prefix"`
 	Ranges       []rangeView `json:"ranges"`
+	// LastBackupUnixMs is omitted in a list, and if there was no backup.
+	LastBackupUnixMs int64 `json:"last_backup_unix_ms,omitempty"`
 }
 
 func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
@@ -35,8 +38,8 @@ func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
 		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes,
 		Digest:      partition.Digest,
 		StoredBytes: partition.StoredBytes, Load: newLoadView(partition.Load),
-		UnavailableReason: partition.UnavailableReason,
-		AtomicPrefix:      partition.AtomicPrefix.Format(), Ranges: mapSlice(messagepb.FlattenRanges(partition), newRangeView),
+		UnavailableReason: partition.UnavailableReason, LastBackupUnixMs: partition.LastBackupUnixMs,
+		AtomicPrefix: partition.AtomicPrefix.Format(), Ranges: mapSlice(messagepb.FlattenRanges(partition), newRangeView),
 	}
 }
 
@@ -163,6 +166,9 @@ func runPartitionShow(in *invocation) error {
 			fmt.Sprintf("%.0f reads/s, %.0f writes/s", view.Load.ReadsPerSecond, view.Load.WritesPerSecond))
 		if view.AtomicPrefix != "" {
 			table.addRow("Atomic prefix:", view.AtomicPrefix)
+		}
+		if view.LastBackupUnixMs != 0 {
+			table.addRow("Latest backup:", time.UnixMilli(view.LastBackupUnixMs).UTC().Format(time.RFC3339))
 		}
 		view.writeRanges(table)
 	})

@@ -22,6 +22,7 @@ func (u user) checkBackupCommands(location, name string) {
 	expected := u.createPartition(name, 1, 2000)
 	first := u.fetchObject("backup", "create", name, location)
 	u.requireSameContent(first, name)
+	requireContains(u.t, u.runCommand("partition", "show", name), "Latest backup:")
 	u.runCommand("put", name, "added", "value")
 	second := u.fetchObject("backup", "create", name, location)
 	u.requireFields(second, object{"is_incremental": true, "version": first.getInteger("version") + 1})

@@ -55,6 +55,7 @@ func TestPartitionNameStaysTextAndMonitoringUsesRealMetrics(t *testing.T) {
 	u := useSharedCluster(t)
 	const name = "../../<img src=x onerror=alert(1)>/\"q\"'&amp;\\\n\x1b[2J\u202e"
 	expected := u.createPartition(name, 1, 100)
+	u.runCommand("backup", "create", name, t.TempDir())
 	u.startReads(name)
 	id := u.fetchObject("move", "start", name, "--to", 2, "--cutover", "manual").getInteger("id")
 
@@ -63,6 +64,7 @@ func TestPartitionNameStaysTextAndMonitoringUsesRealMetrics(t *testing.T) {
 		metrics = u.scrapeCluster()
 		return metrics["bulkmover_move_state"]["partition="+name] &&
 			metrics["bulkmover_hot_partition_requests_per_second"]["partition="+name] &&
+			metrics["bulkmover_last_backup_timestamp_seconds"]["partition="+name] &&
 			metrics["bulkmover_moves"] != nil
 	})
 	requireEqual(t, "a read is counted", metrics["bulkmover_requests_total"]["method=KV/Get"], true)

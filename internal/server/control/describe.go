@@ -28,7 +28,12 @@ func (s *Service) GetPartition(
 		described.ClearProvisionalDigest()
 		return described, err
 	}
-	return current.describeRanges(ctx, request.Name)
+	lastBackupUnixMs := current.getEntry(request.Name).GetLastBackupUnixMs()
+	described, err := current.describeRanges(ctx, request.Name)
+	if err == nil {
+		described.LastBackupUnixMs = lastBackupUnixMs
+	}
+	return described, err
 }
 
 // getSessionWithPartition returns a confirmed session that has had an entry for name.

@@ -36,6 +36,14 @@ func (c stateCollector) collectGroups(w sampleWriter) {
 	}
 }
 
+func (c stateCollector) collectBackups(w sampleWriter) {
+	ctx, cancel := context.WithTimeout(context.Background(), controlMetricsTimeout)
+	defer cancel()
+	for name, startedAt := range c.control.ListBackupTimes(ctx) {
+		w.add("last_backup_timestamp_seconds", "The start of the partition's latest backup.", float64(startedAt.Unix()), "partition", name)
+	}
+}
+
 // collectStores sums over every copy on the node: owned, incoming and kept.
 func (c stateCollector) collectStores(w sampleWriter) {
 	var lastIndexes map[uint64]uint64

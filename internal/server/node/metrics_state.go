@@ -39,6 +39,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		c.collectOutgoingMoves(output)
 		if c.control != nil {
 			c.collectGroups(output)
+			c.collectBackups(output)
 			c.collectMoveHistory(output)
 		}
 	}
