@@ -104,9 +104,10 @@ func TestReaderMergesChangesInRecordedOrder(t *testing.T) {
 				writeRandomRecords()
 			}
 			keyRange := newKeyRange(formatKey(index*keyCount/chunkCount), formatKey((index+1)*keyCount/chunkCount))
-			if index == 0 {
+			switch index {
+			case 0:
 				keyRange.Start = nil
-			} else if index == chunkCount-1 {
+			case chunkCount - 1:
 				keyRange.End = nil
 			}
 			source.exportFile(run, backedUp, keyRange)
