@@ -280,6 +280,11 @@ func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Ite
 			case response.Transfer == nil:
 				s.belowFloor[item.exporter] = true
 				item.Phase = Done
+			case !item.IsChunk() && item.changes.From < response.State.GetSplitIndex() && s.config.Priority != clusterpb.Priority_PRIORITY_REPAIR:
+				// The batch lacks the keys that the split has removed. Only a repair removes them by itself.
+				s.acceptExport(item, response)
+				s.Abandon(item)
+				s.belowFloor[item.exporter] = true
 			default:
 				s.acceptExport(item, response)
 			}

@@ -42,18 +42,21 @@ type Directory struct {
 	lock                     io.Closer
 	log                      *raftlog.Log
 	catalog                  *catalog.Catalog
-	// By store ID, requiredIndexes has the last command that the log no longer holds, and commandIndexes those that it
-	// holds.
+	// By store ID, requiredIndexes has the last command that the log no longer holds, and commands those that it holds.
+	// For a store that the log splits off, they begin with those of its parent.
 	requiredIndexes map[uint64]uint64
-	commandIndexes  map[uint64][]uint64
+	commands        map[uint64][]storeCommand
 }
+
+// storeCommand is the log entry at index, for the store with storeID.
+type storeCommand struct{ index, storeID uint64 }
 
 // Open locks the data directory at path. Its copies go into temporaryParent; "" selects the system's default.
 func Open(path, temporaryParent string) (_ *Directory, err error) {
 	if _, err := os.Stat(filepath.Join(path, "node.json")); err != nil {
 		return nil, fmt.Errorf("%s is not a node's data directory: %w", path, err)
 	}
-	d := &Directory{path: path, commandIndexes: map[uint64][]uint64{}}
+	d := &Directory{path: path, commands: map[uint64][]storeCommand{}}
 	if d.lock, err = vfs.Default.Lock(filepath.Join(path, "LOCK")); err != nil {
 		return nil, fmt.Errorf("cannot lock data directory %s; its node is running or it is not writable: %w",
 			path, err)
@@ -77,8 +80,13 @@ func (d *Directory) Close() (err error) {
 
 // copySubdirectory returns the path of the copy, which does not exist if the original does not.
 func (d *Directory) copySubdirectory(elements ...string) (string, error) {
+	// The parts of a split partition can each need a copy of one store.
+	parent, err := os.MkdirTemp(d.temporaryDirectory, "")
+	if err != nil {
+		return "", err
+	}
 	relative := filepath.Join(elements...)
-	original, copied := filepath.Join(d.path, relative), filepath.Join(d.temporaryDirectory, relative)
+	original, copied := filepath.Join(d.path, relative), filepath.Join(parent, relative)
 	if _, err := os.Stat(original); errors.Is(err, fs.ErrNotExist) {
 		return copied, nil
 	}
@@ -121,11 +129,21 @@ func (d *Directory) replayLog() error {
 		}
 		// The catalog's error is the rejection of a command, which then has no effect.
 		if effect, err := d.catalog.Apply(index, command); err == nil && effect.IsStoreCommand {
-			d.commandIndexes[effect.StoreID] = append(d.commandIndexes[effect.StoreID], index)
+			d.recordCommand(index, command, effect)
 		}
 	}
 	d.LastTerm, err = d.log.Term(d.LastIndex)
 	return err
+}
+
+func (d *Directory) recordCommand(index uint64, command *clusterpb.Command, effect catalog.Effect) {
+	if id := effect.SecondStoreID; id != 0 {
+		if command.GetSplitPartition() != nil {
+			d.requiredIndexes[id], d.commands[id] = d.requiredIndexes[effect.StoreID], slices.Clone(d.commands[effect.StoreID])
+		}
+		d.commands[id] = append(d.commands[id], storeCommand{index, id})
+	}
+	d.commands[effect.StoreID] = append(d.commands[effect.StoreID], storeCommand{index, effect.StoreID})
 }
 
 // Partition is a copy of a partition that the group owns, may own, or has kept after a move.
@@ -191,13 +209,9 @@ func (d *Directory) ListPartitions() []Partition {
 // If damage keeps a command from applying, it calls read with the state before that command, and then fails.
 // It may be called once for each partition.
 func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read func(*partition.View) error) error {
-	storeDirectory, err := d.copySubdirectory(selected.getRelativePath())
-	if err != nil {
-		return err
-	}
 	engine := partition.NewEngine(partition.EngineConfig{Logger: slog.New(slog.DiscardHandler)})
 	defer engine.Close()
-	store, err := engine.Open(storeDirectory)
+	store, err := d.openStore(engine, selected)
 	if err != nil {
 		return err
 	}
@@ -230,26 +244,69 @@ func (d *Directory) replayStore(ctx context.Context, selected Partition, store *
 		return fmt.Errorf("it is under repair or needs one; it has applied index %d and the log continues from %d",
 			state.AppliedIndex, d.requiredIndexes[storeID])
 	}
-	stagedDirectory, err := d.copySubdirectory("staging", strconv.FormatUint(storeID, 10))
-	if err != nil {
-		return err
-	}
-	area, err := staging.Open(filesystem.System, filepath.Dir(stagedDirectory))
-	if err != nil {
-		return err
-	}
-	for _, index := range d.commandIndexes[storeID] {
-		if index <= store.GetState().AppliedIndex {
+	areas := map[uint64]*staging.Area{}
+	for _, logged := range d.commands[storeID] {
+		if logged.index <= store.GetState().AppliedIndex {
 			continue
 		}
-		command, err := replica.ReadLogCommand(d.log, index)
-		if err == nil {
-			err = store.ApplyCommand(index, command,
-				func(file *clusterpb.File) string { return area.GetPath(storeID, file) })
-		}
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return fmt.Errorf("apply index %d: %w", index, err)
+		if err := errors.Join(d.applyCommand(store, logged, areas), ctx.Err()); err != nil {
+			return fmt.Errorf("apply index %d: %w", logged.index, err)
 		}
 	}
 	return nil
+}
+
+// applyCommand adds the copy of the staged files that logged needs to areas, by store ID.
+func (d *Directory) applyCommand(store *partition.Store, logged storeCommand, areas map[uint64]*staging.Area) error {
+	command, err := replica.ReadLogCommand(d.log, logged.index)
+	if err != nil {
+		return err
+	}
+	if command.GetSplitPartition() != nil || command.GetAdjustDigest() != nil {
+		return store.ApplySplitCommand(logged.storeID, logged.index, command)
+	}
+	if command.GetIngest() != nil && areas[logged.storeID] == nil {
+		stagedDirectory, err := d.copySubdirectory("staging", strconv.FormatUint(logged.storeID, 10))
+		if err != nil {
+			return err
+		}
+		if areas[logged.storeID], err = staging.Open(filesystem.System, filepath.Dir(stagedDirectory)); err != nil {
+			return err
+		}
+	}
+	return store.ApplyCommand(logged.index, command,
+		func(file *clusterpb.File) string { return areas[logged.storeID].GetPath(logged.storeID, file) })
+}
+
+// openStore opens a copy of the store of selected. If this node has not applied the split that made that store, it opens a
+// copy of a clone or of an ancestor that still has its keys.
+func (d *Directory) openStore(engine *partition.Engine, selected Partition) (*partition.Store, error) {
+	openCopy := func(relativePath string) (*partition.Store, error) {
+		copied, err := d.copySubdirectory(relativePath)
+		if err != nil {
+			return nil, err
+		}
+		return engine.Open(copied)
+	}
+	own, err := openCopy(selected.getRelativePath())
+	ancestors := d.catalog.GetStore(selected.storeID).GetSplits().GetAncestors()
+	if err != nil || selected.IsSuperseded || len(ancestors) == 0 || own.GetState().AppliedIndex > 0 {
+		return own, err
+	}
+	childID := selected.storeID
+	for _, ancestor := range ancestors {
+		for _, path := range []string{
+			Partition{storeID: childID}.getRelativePath() + partition.CloneSuffix, Partition{storeID: ancestor.StoreId}.getRelativePath(),
+		} {
+			store, err := openCopy(path)
+			if err != nil {
+				return nil, err
+			}
+			if state := store.GetState(); state.AppliedIndex > 0 && state.SplitIndex < ancestor.SplitIndex {
+				return store, nil
+			}
+		}
+		childID = ancestor.StoreId
+	}
+	return own, nil
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
@@ -139,4 +141,22 @@ func TestWrongRecordsOfOneReplicaDoNotBecomeTheDigest(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// The mover of an aborted move can outlive it, and must not send the changes of a store that has been split since.
+func TestChangeBatchOfAMoveDoesNotPassASplit(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newSplitConfig(1), 20*time.Millisecond, func(s *simulation) {
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{HoldCutover: true})
+		s.waitForCopiedBytes(move, 20*chunkRecordBytes)
+		formerLeader := move.source.getLeader()
+		formerLeader.staleDuration = time.Minute
+		formerLeader.transferLeadership()
+		// The destination learns of the abort only afterwards.
+		s.holdCalls(func(_ *node, request proto.Message) bool { return asCommand(request).GetDiscardIncoming() != nil })
+		move.isCancelled = true
+		s.waitForAbort(move, operatorAbortReason)
+		s.splitAndWait(s.models[0], 20)
+		s.runFor(5 * time.Second)
+	})
 }
