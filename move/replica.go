@@ -146,7 +146,7 @@ func (r *Replica) Run(ctx context.Context) {
 	workers.Go(func() { r.runRescans(ctx) })
 	workers.Go(func() { r.runFileExpiry(ctx) })
 	workers.Go(func() { r.runBlockedCopyReleases(ctx) })
-	for ; ctx.Err() == nil; _ = notify.Sleep(ctx, cleanUpInterval) {
+	for ; ctx.Err() == nil; _ = notify.WaitForNextPoll(ctx, nil, cleanUpInterval) {
 		isCatalogCurrent := r.config.Group.IsCatalogCurrent()
 		if isCatalogCurrent {
 			r.wasCatalogCurrent.Store(true)

@@ -31,7 +31,7 @@ func (r *Replica) runRescans(ctx context.Context) {
 	var rescans sync.WaitGroup
 	defer rescans.Wait()
 	slots := semaphore.NewWeighted(maxConcurrentVerifications)
-	for notify.Sleep(ctx, rescanPollInterval) == nil {
+	for notify.WaitForNextPoll(ctx, nil, rescanPollInterval) == nil {
 		for _, existing := range r.ListCopies() {
 			isDigestScan := existing.isDigestScanDue()
 			if !isDigestScan && !existing.isRescanDue() || existing.isRescanning.Swap(true) {

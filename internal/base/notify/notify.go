@@ -98,13 +98,14 @@ func WaitForWakeup(ctx context.Context, wakeup <-chan struct{}, timeout time.Dur
 	return ctx.Err()
 }
 
-// RunPeriodically calls step now and then interval after each return, until it fails or ctx ends.
+// RunPeriodically calls step now and then interval after each return, until it fails or ctx ends. It slows as
+// WaitForNextPoll does.
 func RunPeriodically(ctx context.Context, interval time.Duration, step func() error) error {
 	for {
 		if err := step(); err != nil {
 			return err
 		}
-		if err := Sleep(ctx, interval); err != nil {
+		if err := WaitForNextPoll(ctx, nil, interval); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/internal/base/cputime"
+	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
 const (
@@ -41,11 +42,17 @@ type CPUProbe struct {
 	queueing, peakQueueing time.Duration
 }
 
-// Run measures until ctx ends. It records no steal time while isStealTimeHidden, which may be nil, returns true.
+// Run measures until ctx ends, except while its Activity is idle.
+// It records no steal time while isStealTimeHidden, which may be nil, returns true.
 func (p *CPUProbe) Run(ctx context.Context, isStealTimeHidden func() bool) error {
 	stealAt := time.Now()
 	stolen, demanded := readStealTime()
-	for ctx.Err() == nil {
+	for activity := notify.GetActivity(ctx); ctx.Err() == nil; {
+		if activity.IsIdle() {
+			p.recordStealTime(stealInterval, 0, 0)
+			_ = notify.WaitForNextPoll(ctx, nil, probeInterval)
+			continue
+		}
 		startedAt, startCPUTime := time.Now(), cputime.GetProcessTime()
 		time.Sleep(probeInterval)
 		// A timer's goroutine runs next on its processor. One that returns from the network or from a system call

@@ -42,7 +42,7 @@ func (n *node) newRecorderClient(ctx context.Context) (clustergrpc.ProgressRecor
 // runAnnouncements sends the group's status to the control group while this node leads and receives no polls. Records
 // from old disks can lack the group, or all of its present nodes.
 func (n *node) runAnnouncements(ctx context.Context) {
-	for notify.Sleep(ctx, announcementInterval) == nil {
+	for notify.WaitForNextPoll(ctx, nil, announcementInterval) == nil {
 		polledAt := n.router.polledAt.Load()
 		if n.replica.GetLeadership().IsLeader && (polledAt == nil || time.Since(*polledAt) > maxPollAge) {
 			if err := n.announceGroup(ctx); err != nil {

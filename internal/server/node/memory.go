@@ -60,7 +60,7 @@ func (n *node) enforceMemoryLimit(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	rule := pauseRule{thresholdBytes: n.resources.GetPauseThreshold()}
-	for interval := idleCheckInterval; notify.Sleep(ctx, interval) == nil; {
+	for interval := idleCheckInterval; notify.WaitForNextPoll(ctx, nil, interval) == nil; {
 		status, err := process.NewStatus()
 		if err != nil {
 			continue

@@ -82,7 +82,7 @@ func (n *node) serve(
 		n.newClientServer(transportConfig, healthServer, recorder), n.newPeerServer(transportConfig, recorder)
 	clientListener, peerListener, bulkListener := sharedport.SplitListener(n.connections.WrapListener(listener))
 	httpServer := n.newHTTPServer()
-	running, stop := context.WithCancel(context.WithoutCancel(shutdown))
+	running, stop := context.WithCancel(notify.WithActivity(context.WithoutCancel(shutdown), n.replica.GetActivity()))
 	defer stop()
 	workers, ctx := errgroup.WithContext(running)
 	workers.Go(func() error { return n.replica.Run(ctx) })

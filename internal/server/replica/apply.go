@@ -26,6 +26,9 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 		if next.header, next.command, next.configurationChange, err = decodeRaftEntry(entry); err != nil {
 			return fmt.Errorf("apply log index %d: %w", entry.GetIndex(), err)
 		}
+		if next.command.GetSampleDigests() == nil {
+			l.activity.MarkActive()
+		}
 	}
 	for len(decoded) > 0 {
 		term := decoded[0].GetTerm()

@@ -43,6 +43,9 @@ type loop struct {
 	// pendingTickCount counts the ticks since raft's latest.
 	pendingTickCount int
 	silence          leaderSilence
+	// tickFactor is the getTickFactor that the ticker has. isLeaderIdle is from the latest heartbeat, sent or received.
+	tickFactor   int
+	isLeaderIdle bool
 	// electionCount counts the terms that this replica has entered since it last knew a leader, or since initialTerm.
 	electionCount int
 	initialTerm   uint64
@@ -62,7 +65,7 @@ type loop struct {
 func newLoop(r *Replica) (*loop, error) {
 	l := &loop{
 		Replica: r, replicaID: r.peers.getReplicaID(), lastID: rand.Uint64(), pending: map[uint64]*proposal{},
-		lastLeaderAt: time.Now(),
+		lastLeaderAt: time.Now(), tickFactor: 1,
 	}
 	l.appender, l.backlog, l.flow = newAppender(r), newBacklogReader(r), newFlowControl()
 	l.initialTerm = l.appender.term
@@ -89,6 +92,10 @@ func (l *loop) run(ctx context.Context) (err error) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
+		if factor := l.getTickFactor(); factor != l.tickFactor {
+			l.tickFactor = factor
+			ticker.Reset(time.Duration(factor) * tickInterval)
+		}
 		// A backlog of entries is read from the disk. Each phase therefore ends after tickInterval, so
 		// that heartbeats are sent and answered meanwhile.
 		for startedAt := time.Now(); l.raw.HasReady(); {
@@ -166,7 +173,7 @@ func (r *Replica) runInLoop(ctx context.Context, request func(*loop)) error {
 func (l *loop) tick() {
 	now := time.Now()
 	l.tickFlowControl(now)
-	l.pendingTickCount++
+	l.pendingTickCount += l.tickFactor
 	if l.pendingTickCount >= max(l.getTimeoutFactor(), l.getBackoffFactor()) {
 		l.pendingTickCount = 0
 		l.tickRaft()
@@ -242,6 +249,7 @@ func (l *loop) receiveMessage(message *raftpb.Message) error {
 	}
 	if l.isVoteSafe(message) {
 		l.observeLeaderSilence(message)
+		l.observeActivity(message)
 		l.stepOrDefer(message)
 	}
 	return nil
@@ -265,6 +273,7 @@ func (l *loop) handleReady(ready raft.Ready) error {
 		case message.GetType() == raftpb.MsgVote:
 			voteRequests = append(voteRequests, message)
 		default:
+			l.announceIdleness(message)
 			l.sendOrDefer(message)
 		}
 	}
@@ -287,6 +296,8 @@ func (l *loop) updateLeadership() {
 		return
 	}
 	l.leadership.Store(&current)
+	l.isLeaderIdle = false
+	l.activity.MarkActive()
 	if current.NodeID != 0 {
 		l.electionCount = 0
 	} else if current.Term > max(previous.Term, l.initialTerm) {

@@ -161,6 +161,7 @@ func (r *Replica) newForcedRecoveryRefusal() error {
 func (r *Replica) admitRequest(
 	leader Leadership, name string, resolve func(*catalog.Catalog, string) (catalog.Ownership, error),
 ) (catalog.Ownership, error) {
+	r.activity.MarkActive()
 	var owned catalog.Ownership
 	var local *move.StoreReplica
 	var err error

@@ -167,6 +167,7 @@ type Replica struct {
 	// unflushed is a truncation point that the stores are not durable through, or nil. It stays until they are.
 	unflushed  atomic.Pointer[flushRequest]
 	succession succession
+	activity   notify.Activity
 	fences     fenceSchedule
 }
 
@@ -239,7 +240,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		return err
 	}
 	r.recordStart()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(notify.WithActivity(ctx, &r.activity))
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	defer cancel()
@@ -251,6 +252,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		err = r.runAdmitted(ctx)
 	}
 	r.isRunning.Store(false)
+	r.activity.MarkActive()
 	r.leadership.Store(&Leadership{})
 	r.stopped.Close()
 	r.moves.NotifyChange()
@@ -275,6 +277,7 @@ func (r *Replica) runAdmitted(ctx context.Context) error {
 	workers.Go(func() error { return r.runAdmissionChecks(ctx) })
 	workers.Go(func() error { return notify.RunPeriodically(ctx, exchangeInterval, r.checkCatalog) })
 	workers.Go(func() error { return r.runLeaderTasks(ctx) })
+	workers.Go(func() error { return r.runIdleChecks(ctx) })
 	workers.Go(func() error { return r.runLeadershipRule(ctx) })
 	workers.Go(func() error { r.moves.Run(ctx); return nil })
 	workers.Go(func() error { return r.scrubber.RunScrub(ctx) })

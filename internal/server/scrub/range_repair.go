@@ -41,7 +41,7 @@ func (s *Scrubber) RunRangeRepairs(ctx context.Context) error {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	checks.Go(func() { s.runObsoleteChecks(ctx) })
-	for ; ctx.Err() == nil; _ = notify.WaitForWakeup(ctx, s.wakeRangeRepairs, rangeRepairPollInterval) {
+	for ; ctx.Err() == nil; _ = notify.WaitForNextPoll(ctx, s.wakeRangeRepairs, rangeRepairPollInterval) {
 		previousRetries := retries
 		retries = map[uint64]retry{}
 		for _, local := range s.listCopies() {

@@ -145,7 +145,7 @@ func (s *Scrubber) RunScrub(ctx context.Context) error {
 	for ctx.Err() == nil {
 		job := s.selectJob()
 		if job == nil {
-			_ = notify.WaitForWakeup(ctx, s.wakeScrub, scrubPollInterval)
+			_ = notify.WaitForNextPoll(ctx, s.wakeScrub, scrubPollInterval)
 			continue
 		}
 		if err := s.advanceJob(ctx, job); errors.Is(err, partition.ErrRangeDamaged) {
