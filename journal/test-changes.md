@@ -344,3 +344,9 @@ the source, before it expects the cancellation to be refused. `TestMoveThatOnlyO
 
 The tests of package `replica` that set its atomics or compared its sentinel errors now set the same evidence, and compare the decision. Their cases and expected results are unchanged.
 `TestStartIsCheckedAgainstControlRecord` and `TestOnlyARecordThatContradictsTheLeaderIsARollback` moved to package `admission`.
+
+## Ranges
+
+`fault-test` has a seventh partition, which it splits and whose ranges it moves. The other six keep their workload, and `--moves` still counts only their moves. The new one is exempt from the
+checks of versions, because each range counts its own. The ownership simulation follows keys instead of names; a run without splits makes the same draws as before.
+Three tests changed only in how they build a fixture: `TestSharedWriterNeverReusesTheFenceOfItsAbandonedBatch`, the mock writer of the import divider, and the bounds in `ownership`'s `assignClaims`.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/salvage"
 )
@@ -116,6 +117,10 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 		hasOutput = true
 		if state := view.GetState(); state.IsDisputed || state.HasWrongRecords {
 			fmt.Fprintln(in.stderr, "The node had found that this copy differs from its digest or from another replica.")
+		}
+		if bounds := view.GetState().Bounds; bounds != nil {
+			fmt.Fprintf(in.stderr, "This is only the range %s of partition %q. Export each of the others by its own name.\n",
+				bounds.Format(), messagepb.GetPartitionName(name))
 		}
 		// A failure of the scan must not keep the readable records from being written.
 		var scanErr error

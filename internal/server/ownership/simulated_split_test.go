@@ -115,6 +115,17 @@ func TestRandomFaultsWithSplits(t *testing.T) {
 	runSeeds(t, newSplittingSimulation, *seedCount/3, append([]event{eventSplit, eventReplayedSplit}, allEvents...))
 }
 
+// The first seed restores a split that a rebuilt group has rejected. In the others, an unfinished split applies to a restored
+// parent, and a quarantine arrives after a second restore. They show that only while the simulation's draws stay the same.
+func TestSeedsWithSplitsThatHaveFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{18959, 35681, 5578} {
+		if violation := newSplittingSimulation(seed, Reconcile).runSteps(); violation != "" {
+			t.Errorf("seed %d at %s", seed, violation)
+		}
+	}
+}
+
 func TestSimulationCatchesMutationsOfSplits(t *testing.T) {
 	t.Parallel()
 	rejectReplays := func(records *Records, round *Round) (Actions, Findings) {

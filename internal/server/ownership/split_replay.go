@@ -64,6 +64,26 @@ func (d *decision) replayLostSplits(survey Survey) (hasReplayed bool) {
 	return hasReplayed
 }
 
+// adoptSplit records a split that the restored group with inventory has, and that a later history of it has rejected. Its
+// upper part would otherwise be quarantined, although the directory assigns those keys to the group.
+func (d *decision) adoptSplit(inventory *Inventory) Actions {
+	for _, claim := range inventory.Claims {
+		key := claim.Bounds.GetStart()
+		if len(key) == 0 || d.Entries[claim.Name] != nil || claim.OperationID > d.LastID {
+			continue
+		}
+		parent := d.FindRange(claim.Partition, key)
+		if parent.GetGroup() != claim.GroupID || parent.State != clusterpb.DirectoryEntry_STATE_ACTIVE ||
+			claim.OperationID < GetCreationID(parent) || d.OpenMoveIDs[parent.Name] != 0 || d.FindUnfinishedSplit(parent) != nil {
+			continue
+		}
+		upper := NewSplitEntry(parent, key)
+		upper.OperationId = claim.OperationID
+		return Actions{Entries: []*clusterpb.DirectoryEntry{d.NarrowParent(upper), upper}}
+	}
+	return Actions{}
+}
+
 // ListGroupsToCompare returns, in order, the IDs of the groups that have a claim which overlaps another, or which lacks a
 // split of records.
 func (x *ClaimIndex) ListGroupsToCompare(records *Records) []uint64 {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // journal/rebalancing.md has the measurements behind these values.
@@ -70,8 +72,8 @@ func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
 	heaviest := slices.MaxFunc(source.partitions, func(a, b *partition) int { return cmp.Compare(a.load, b.load) })
 	if source.load <= heaviest.load*(1+tolerance) {
 		return nil, fmt.Sprintf("Group %d stays above the mean: partition %q is %.0f%% of its projected load, and "+
-			"moving it would only relocate the hot spot.",
-			source.id, heaviest.Name, 100*heaviest.load/source.load)
+			"moving it would only relocate the hot spot; see 'bulkmover partition split --by load'.",
+			source.id, messagepb.GetPartitionName(heaviest.Name), 100*heaviest.load/source.load)
 	}
 	var candidates []*candidate
 	bestGain := 0.0

@@ -1,0 +1,62 @@
+# Ranges in the directory, the client and the commands
+
+A hot partition took its overload along when it moved, and the manual could only tell users to split it in the application. This note covers everything
+about a split outside the data group. [docs/ranges.md](../docs/ranges.md) describes the result. Unless a figure is given, an option was rejected by reasoning, and not built.
+
+## The name of a range
+
+Catalogs, moves, fair shares, snapshots and the client's caches are all keyed by a string, and every UTF-8 string of up to 255 bytes was a valid name.
+
+| Option | Why not |
+| --- | --- |
+| Requests name the partition, and the node finds the range by key | `GetWritePosition`, `AdvanceFence`, `OpenSnapshot` and probes have no key. Every cache in the client would need a second level. |
+| A name longer than 255 bytes | It cannot collide, but adds 256 bytes to each request and log entry, and makes every message unreadable. |
+| A reserved separator | Existing names can contain any character. |
+| The partition and the split's ID | A client needs the directory, or a link in each range, to learn the next name. |
+| **The partition, a hash of the start key, and a checksum** | Chosen. |
+
+A range's start never changes, so its name is a function of the key. A refusal carries the bounds, and the client derives the next name from the end key and
+asks the same group. It so follows a split while the control group is down. An existing name is taken for a range's only if it has the exact shape and a matching
+32-bit checksum. The cost is that `CreatePartition` refuses such names.
+
+Following only refusals would make every range depend on the groups of the lower ones. A lookup therefore reports the number of ranges, and the client lists them
+if it knows fewer. It only adds boundaries, and forgets all when the directory denies one. A stale table cannot give a wrong answer, because the owner checks each key.
+
+Two orders of checks mattered, both found by reading:
+
+- The leader compared a write's position before its keys. A plain client would have alternated between the positions of two ranges without end. Bounds now come first.
+- A refused batch looks up its earlier result only in the range of its first key. Any other range would call its position stale, and hide the redirect.
+
+## The split as an intent
+
+A split is the creation of the upper part's entry. It so inherits a creation's properties: the key is durable before the group hears of it, any leader finishes it, a
+rejection is fenced before it is reported, and a drop supersedes it. Choosing the key is a separate, read-only call, so a retry cannot pick a second one.
+
+The atomic prefix has no intent. A first design gave each entry a pending ID and a worker. Instead each split declares the prefix again, which also repairs a restored group.
+
+`import` was meant to divide its batches by prefix. With `key`, that is one log entry for each record. A batch of a loader instead carries a flag that skips the
+prefix check, and the client divides it by range. The bounds check stays.
+
+## Sampling
+
+A permanent sample would cost every request a lock or a copy. A node samples only while a call asks, for one second, into a reservoir of 2,048 keys. The median's standard error is
+then about 1% of the requests. Every replica is asked, because followers serve reads.
+
+## A catalog from before a split
+
+Such a catalog claims both parts under the parent's name. The earlier rule quarantined a claim that was wider than its entry, which took the part that had never left out of service too.
+The reconciler now first replays the lost splits, oldest first, and the unchanged rules then decide about each part. It does the same for a serving group, after an undetected rollback.
+
+The ownership simulation follows four keys through splits, moves, drops and restores. Its first 50,000 seeds had 17 violations, and an earlier run of 1,000 had one:
+
+| Finding | Fix |
+| --- | --- |
+| Two overlapping claims in one group were never compared | A round of one group resolves conflicts too |
+| An unfinished split applied to a restored parent, so its upper part was wider than its entry | The replay also covers the claims of unfinished splits |
+| A quarantine of the lower part could arrive after a second restore, when that store was whole again | It names the group's history |
+| A group applied a split without an answer, was rebuilt, rejected the repetition, and was restored from disks that have the split | The directory adopts that split |
+
+Three more rules compared names, and were found by reading. Old records overlooked the move of an upper part between its commit and its activation. A kept copy could be released
+while it was the only copy of an upper part. A split's new epoch made a stale read look like the loss of a kept copy. Only the first has a test that fails without its fix.
+
+One of the 17 has no split in its cause: after an undetected rollback and two restores, the collection of incoming copies deleted a last copy.
