@@ -1,0 +1,142 @@
+package recordsort
+
+import (
+	"bytes"
+	"context"
+	"slices"
+)
+
+// Range is a part of a finished sort's keys. Ranges can be read concurrently.
+type Range struct {
+	// Start is inclusive and End exclusive. Nil is unbounded.
+	Start, End []byte
+	// LogicalBytes estimates the range's keys and values, including the records that later ones replace.
+	LogicalBytes int64
+	sorter       *Sorter
+	runs         []*run
+}
+
+// GetRanges divides the whole key space into at most maxCount ranges of about equal size, each at least minBytes.
+// It requires a successful Finish.
+func (s *Sorter) GetRanges(maxCount int, minBytes int64) []Range {
+	runs := slices.Concat(s.levels...)
+	var entries []indexEntry
+	var totalBytes int64
+	for _, run := range runs {
+		entries = append(entries, run.index...)
+	}
+	for _, entry := range entries {
+		totalBytes += entry.logicalBytes
+	}
+	slices.SortFunc(entries, func(a, b indexEntry) int { return bytes.Compare(a.firstKey, b.firstKey) })
+	targetBytes := totalBytes/max(1, min(int64(maxCount), totalBytes/minBytes)) + 1
+	ranges := []Range{{sorter: s, runs: runs}}
+	for _, entry := range entries {
+		if last := &ranges[len(ranges)-1]; last.LogicalBytes >= targetBytes && !bytes.Equal(entry.firstKey, last.Start) {
+			last.End = entry.firstKey
+			ranges = append(ranges, Range{Start: entry.firstKey, sorter: s, runs: runs})
+		}
+		ranges[len(ranges)-1].LogicalBytes += entry.logicalBytes
+	}
+	return ranges
+}
+
+// GetMemoryBytes returns about how much memory VisitRecords uses, without the longest value.
+func (r Range) GetMemoryBytes() int { return len(r.runs) * runBlockBytes * 5 / 4 }
+
+// VisitRecords calls visit with the latest record of each key, in key order. The key and value are valid only during the call.
+func (r Range) VisitRecords(ctx context.Context, visit func(key, value []byte) error) error {
+	var longValue []byte
+	return mergeRuns(ctx, r.runs, r.Start, r.End, func(next record) (err error) {
+		if !next.isReference {
+			return visit(next.key, next.value)
+		}
+		if longValue, err = r.sorter.values.readValue(next.value, longValue); err != nil {
+			return err
+		}
+		return visit(next.key, longValue)
+	})
+}
+
+// mergeRuns visits the latest record of each key in [start, end).
+func mergeRuns(ctx context.Context, runs []*run, start, end []byte, visit func(record) error) error {
+	if len(runs) == 0 {
+		return nil
+	}
+	var scratch, previousKey []byte
+	cursors := make([]*cursor, len(runs))
+	for index, run := range runs {
+		var err error
+		if cursors[index], err = newCursor(run, start, &scratch); err != nil {
+			return err
+		}
+	}
+	tree := newLoserTree(cursors)
+	for count := 0; ; count++ {
+		first := cursors[tree.nodes[0]]
+		if first.current.key == nil || end != nil && bytes.Compare(first.current.key, end) >= 0 {
+			return nil
+		}
+		if count%1024 == 0 && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if count == 0 || !bytes.Equal(first.current.key, previousKey) {
+			if err := visit(first.current); err != nil {
+				return err
+			}
+			previousKey = append(previousKey[:0], first.current.key...)
+		}
+		if err := first.advance(&scratch); err != nil {
+			return err
+		}
+		tree.replayWinner()
+	}
+}
+
+// loserTree finds the first of several cursors with one comparison for each level; a heap needs two.
+type loserTree struct {
+	cursors []*cursor
+	// nodes[0] is the index of the first cursor, and nodes[n] that of the loser between its children 2n and 2n+1.
+	// Cursor i is the leaf len(cursors)+i.
+	nodes []int
+}
+
+func newLoserTree(cursors []*cursor) *loserTree {
+	t := &loserTree{cursors: cursors, nodes: make([]int, len(cursors))}
+	t.nodes[0] = t.buildSubtree(1)
+	return t
+}
+
+// buildSubtree returns the winner below node.
+func (t *loserTree) buildSubtree(node int) int {
+	if node >= len(t.cursors) {
+		return node - len(t.cursors)
+	}
+	winner, loser := t.buildSubtree(2*node), t.buildSubtree(2*node+1)
+	if t.isBefore(loser, winner) {
+		winner, loser = loser, winner
+	}
+	t.nodes[node] = loser
+	return winner
+}
+
+// replayWinner restores the tree after the first cursor has advanced.
+func (t *loserTree) replayWinner() {
+	winner := t.nodes[0]
+	for node := (winner + len(t.cursors)) / 2; node > 0; node /= 2 {
+		if t.isBefore(t.nodes[node], winner) {
+			winner, t.nodes[node] = t.nodes[node], winner
+		}
+	}
+	t.nodes[0] = winner
+}
+
+// isBefore orders cursors by key, and then the latest record first.
+func (t *loserTree) isBefore(a, b int) bool {
+	first, second := &t.cursors[a].current, &t.cursors[b].current
+	if first.key == nil || second.key == nil {
+		return first.key != nil
+	}
+	order := bytes.Compare(first.key, second.key)
+	return order < 0 || order == 0 && first.sequence > second.sequence
+}
