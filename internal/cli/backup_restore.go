@@ -77,10 +77,17 @@ func addRestoreFlags(cmd *cobra.Command) *backup.RestoreOptions {
 	return options
 }
 
+func checkResumeTimeout(timeout time.Duration) error {
+	if timeout < backup.MinResumeTimeout || timeout > backup.MaxResumeTimeout {
+		return newUsageError("--resume-timeout is %v; it must be from %v to %v", timeout, backup.MinResumeTimeout, backup.MaxResumeTimeout)
+	}
+	return nil
+}
+
 // restorePartition creates a partition from manifest, shows the progress, and prints the result.
 func (in *invocation) restorePartition(source location.Location, manifest *repository.Manifest, options backup.RestoreOptions) error {
-	if options.ResumeTimeout < backup.MinResumeTimeout || options.ResumeTimeout > backup.MaxResumeTimeout {
-		return newUsageError("--resume-timeout is %v; it must be from %v to %v", options.ResumeTimeout, backup.MinResumeTimeout, backup.MaxResumeTimeout)
+	if err := checkResumeTimeout(options.ResumeTimeout); err != nil {
+		return err
 	}
 	cluster, err := in.openBackupCluster()
 	if err != nil {

@@ -76,7 +76,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newBackupCommand(), newBenchCommand(), newCertsCommand(), newClusterCommand(), newDeleteCommand(), newDemoCommand(),
 		newDevCommand(), newExportCommand(), newFaultTestCommand(), newGetCommand(), newGroupCommand(),
-		newImportCommand(), newLeaderCommand(), newMoveCommand(), newNodeCommand(), newPartitionCommand(),
+		newImportCommand(), newLeaderCommand(), newLoadCommand(), newMoveCommand(), newNodeCommand(), newPartitionCommand(),
 		newPutCommand(), newRebalanceCommand(), newScanCommand(), newStatusCommand(), newTopCommand(),
 		newVersionCommand(),
 	)

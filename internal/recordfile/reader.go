@@ -109,6 +109,9 @@ func (r *Reader) ReadBlock() (Block, error) {
 // GetSize returns the length of the block's text.
 func (b Block) GetSize() int { return len(b.data) }
 
+// GetFirstLine returns the number of the block's first line. No line has more than one record.
+func (b Block) GetFirstLine() int { return b.firstLine }
+
 // VisitRecords calls visit with each record in order. The key and value are valid only during the call. An invalid
 // record's error names its line; an error of visit is returned as it is.
 func (b Block) VisitRecords(visit func(key, value []byte) error) error {

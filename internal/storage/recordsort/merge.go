@@ -41,8 +41,11 @@ func (s *Sorter) GetRanges(maxCount int, minBytes int64) []Range {
 	return ranges
 }
 
-// GetMemoryBytes returns about how much memory VisitRecords uses, without the longest value.
-func (r Range) GetMemoryBytes() int { return len(r.runs) * runBlockBytes * 5 / 4 }
+// GetMergeMemoryBytes returns about how much memory one call of Range.VisitRecords uses, without the longest value. It
+// requires a successful Finish.
+func (s *Sorter) GetMergeMemoryBytes() int {
+	return len(slices.Concat(s.levels...)) * runBlockBytes * 5 / 4
+}
 
 // VisitRecords calls visit with the latest record of each key, in key order. The key and value are valid only during the call.
 func (r Range) VisitRecords(ctx context.Context, visit func(key, value []byte) error) error {

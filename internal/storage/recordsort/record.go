@@ -92,14 +92,3 @@ func (f *valueFile) readValue(reference, scratch []byte) ([]byte, error) {
 	}
 	return value, nil
 }
-
-func createUnlinkedFile(directory string) (*os.File, error) {
-	file, err := os.CreateTemp(directory, "sort-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}

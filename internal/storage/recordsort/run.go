@@ -12,6 +12,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
+
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 )
 
 // A run's file is a series of blocks of records, each compressed, behind a header with its stored length and checksum.
@@ -54,7 +56,7 @@ type runWriter struct {
 
 // writeRun writes the records that visitRecords yields.
 func writeRun(directory string, visitRecords func(visit func(record) error) error) (*run, error) {
-	file, err := createUnlinkedFile(directory)
+	file, err := durablefs.CreateUnlinkedFile(directory)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 )
 
 const (
@@ -67,7 +69,7 @@ func New(ctx context.Context, options Options) (*Sorter, error) {
 }
 
 func newSorter(ctx context.Context, options Options, workerCount, maxLevelRuns, mergedRunCount int) (*Sorter, error) {
-	file, err := createUnlinkedFile(options.Directory)
+	file, err := durablefs.CreateUnlinkedFile(options.Directory)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,19 @@
+package durablefs
+
+import (
+	"errors"
+	"os"
+)
+
+// CreateUnlinkedFile returns an empty file that has no name in directory, so that its space is freed however the
+// process ends.
+func CreateUnlinkedFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "bulkmover-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
