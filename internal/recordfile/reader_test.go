@@ -142,3 +142,22 @@ func FuzzDelimitedRows(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkVisitRecords(b *testing.B) {
+	key, value := strings.Repeat("k", 24), strings.Repeat("v", 40)
+	for format, content := range map[Format]string{
+		JSONLines: strings.Repeat(string(AppendRecordLine(nil, []byte(key), []byte(value))), 4096),
+		CSV:       "key,value\n" + strings.Repeat(key+","+value+"\n", 4096),
+	} {
+		b.Run(string(format), func(b *testing.B) {
+			b.SetBytes(4096 * 64)
+			reader, _ := NewReader(strings.NewReader(content), format)
+			block, _ := reader.ReadBlock()
+			for b.Loop() {
+				if err := block.VisitRecords(func(_, _ []byte) error { return nil }); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

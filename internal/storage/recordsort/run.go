@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
@@ -104,14 +104,16 @@ func (w *runWriter) indexBlock(firstKey []byte) {
 	w.blockCount++
 }
 
-func (w *runWriter) writeBlock() error {
+func (w *runWriter) writeBlock() (err error) {
 	if len(w.block) == 0 {
 		return nil
 	}
-	w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], w.block)
+	if w.compressed, err = minlz.Encode(w.compressed[:cap(w.compressed)], w.block, minlz.LevelFastest); err != nil {
+		return err
+	}
 	header := binary.LittleEndian.AppendUint32(w.output.AvailableBuffer(), uint32(len(w.compressed)))
 	_, _ = w.output.Write(binary.LittleEndian.AppendUint64(header, xxh3.Hash(w.compressed))) // The next write repeats an error.
-	_, err := w.output.Write(w.compressed)
+	_, err = w.output.Write(w.compressed)
 	w.run.size, w.block = w.run.size+blockHeaderBytes+int64(len(w.compressed)), w.block[:0]
 	return err
 }
@@ -172,7 +174,7 @@ func (c *cursor) readBlock(scratch *[]byte) (err error) {
 	if c.block == nil {
 		c.block = make([]byte, runBlockBytes+1<<10)
 	}
-	c.block, err = s2.Decode(c.block[:cap(c.block)], *scratch)
+	c.block, err = minlz.Decode(c.block[:cap(c.block)], *scratch)
 	c.rest, c.offset = c.block, c.offset+blockHeaderBytes+length
 	return err
 }
