@@ -98,6 +98,11 @@ func TestRandomSplitsKeepEveryRecordInOneStore(t *testing.T) {
 			pair[scanned].adjustDigests(pair[1-scanned], 1, writeRandom)
 			for _, store := range pair {
 				store.requireContent(store.model)
+				// An export must respect the bounds of the tables that the split has cut.
+				destination := newDestination(store)
+				destination.catchUp(store)
+				destination.requireContent(store.model)
+				destination.engine.Close()
 				if random.IntN(2) == 0 {
 					store.compactAll()
 					store.requireContent(store.model)
