@@ -33,3 +33,6 @@ leader's check remains for the copies that the previous release has quarantined.
 
 `ApplyDirectoryOwnership` now names the group's history, so it cannot cross a second restore. At version 4 it still deletes a store if an undetectable rollback
 reverts the quarantine just before it. The guarantees assume that there is none.
+
+At version 4 a recovery also deleted a prepared incoming copy that the directory did not assign, which was the only copy in 4 of 10,000 seeds. It now revokes that copy. The garbage
+collection still frees it if a later move has completed, as the previous release did; in 1 of 10,000 seeds other restores have destroyed every later copy by then.

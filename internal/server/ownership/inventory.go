@@ -60,6 +60,7 @@ type Inventory struct {
 	IsChecked          bool
 	HighestOperationID uint64
 	SuspendedNames     []string
+	ClusterVersion     uint32
 	// IncomingMoveIDs has, by name, each move that has begun a copy here, and is not activated.
 	IncomingMoveIDs map[string]uint64
 	// IncomingBounds has the bounds of those copies that lack some keys.
@@ -73,7 +74,7 @@ type Inventory struct {
 // NewInventory takes a status that has been requested with the list of owned partitions.
 func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 	inventory := &Inventory{
-		History: History{status.Incarnation, status.RestoreCount}, IsChecked: isChecked,
+		History: History{status.Incarnation, status.RestoreCount}, IsChecked: isChecked, ClusterVersion: status.ClusterVersion,
 		HighestOperationID: status.Inventory.GetHighestOperationId(), SuspendedNames: status.Inventory.GetSuspendedPartitions(),
 		IncomingMoveIDs: status.Inventory.GetIncomingMoveIds(), OutgoingMoveIDs: status.Inventory.GetOutgoingMoveIds(),
 		IncomingBounds: status.Inventory.GetIncomingBounds(),

@@ -95,12 +95,13 @@ func (s *simulation) writeRecord(g *simulatedGroup, name string) {
 // checkDeletion takes a store that sent has deleted, and whether the group owned it.
 func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned, wasQuarantined bool) {
 	name, isRecovery := s.names[removed.lineage], sent.command.GetApplyDirectoryOwnership() != nil
-	// Version 4 cannot quarantine an incoming copy, or one whose quarantine an unnoticed rollback has reverted since.
-	isUnprotected := isRecovery && s.clusterVersion == clusterpb.ClusterVersion4 && (!wasOwned || sent.evidenceStep < s.groups[sent.groupID].rolledBackAt)
+	// Version 4 deletes a copy whose quarantine an unnoticed rollback has reverted since.
+	isUnprotected := isRecovery && s.clusterVersion == clusterpb.ClusterVersion4 && sent.evidenceStep < s.groups[sent.groupID].rolledBackAt
 	switch {
 	case wasQuarantined && sent.command.GetDropPartition() == nil:
 		s.reportViolation("deleted copy: {%v} has deleted the quarantined copy of partition %q from group %d", sent.command, name, sent.groupID)
 	case isUnprotected:
+	case s.clusterVersion == clusterpb.ClusterVersion4 && sent.senderID == 0 && s.isSupersededCopyOfRestoredGroup(sent):
 	case isRecovery && wasOwned && removed.lastWrites != keyWrites{}:
 		s.reportViolation("deleted copy: a forced recovery has deleted partition %q from group %d", name, sent.groupID)
 	case s.givenUpAt[name] > removed.lineage:
@@ -114,6 +115,13 @@ func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned,
 	}):
 		s.reportViolation("deleted copy: group %d has deleted the only copy of partition %q", sent.groupID, name)
 	}
+}
+
+// isSupersededCopyOfRestoredGroup reports whether sent discards a copy that a restore has brought back, although a later
+// move of its partition has completed. Version 4 cannot quarantine that.
+func (s *simulation) isSupersededCopyOfRestoredGroup(sent message) bool {
+	discard := sent.command.GetDiscardIncoming()
+	return discard != nil && s.groups[sent.groupID].acceptedCount > 0 && s.control.Entries[discard.Partition].GetCompletedMoveId() > discard.MoveId
 }
 
 func (s *simulation) hasCompleteCopy(lineage int, key string) bool {

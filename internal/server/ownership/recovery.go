@@ -31,6 +31,9 @@ func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 	if !isRecovering && !slices.ContainsFunc(inventory.SuspendedNames, isCovered) {
 		return
 	}
+	if inventory.ClusterVersion < clusterpb.ClusterVersion5 {
+		revokeUnassignedCopies(command, inventory)
+	}
 	var quarantines []Proposal
 	for _, claim := range inventory.Claims {
 		id := claim.OperationID
@@ -44,6 +47,18 @@ func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 	}
 	if d.proposeAll(quarantines...) == nil {
 		d.findings.HasAppliedDirectory = d.proposeAll(d.newOwnershipProposal(groupID, command)) == nil
+	}
+}
+
+// revokeUnassignedCopies makes command revoke the incoming copies in inventory that it would otherwise delete at cluster
+// version 4. Each can be its partition's only copy. Its source's abort or ListGarbage frees it.
+func revokeUnassignedCopies(command *clusterpb.ApplyDirectoryOwnership, inventory *Inventory) {
+	for _, name := range slices.Sorted(maps.Keys(inventory.IncomingMoveIDs)) {
+		id := inventory.IncomingMoveIDs[name]
+		creationID, hasEntry := command.CreationIds[name]
+		if (!hasEntry || id < creationID) && id <= command.LastId && !slices.Contains(command.IncomingMoveIds, id) {
+			command.RevokedMoveIds = append(command.RevokedMoveIds, id)
+		}
 	}
 }
 

@@ -89,6 +89,7 @@ func (g *simulatedGroup) getServedStore(name string) uint64 {
 func (g *simulatedGroup) getStatus() *messagepb.GroupStatus {
 	status := &messagepb.GroupStatus{
 		Id: g.id, Incarnation: g.incarnation, RestoreCount: g.catalog.GetRestoreCount(), Inventory: g.catalog.GetInventory(),
+		ClusterVersion: g.catalog.GetClusterVersion(),
 	}
 	g.catalog.AddInventoryDetails(status.Inventory)
 	return status
