@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -80,9 +81,24 @@ func (r *Run) readBase(ctx context.Context, isFull bool, onNotice func(string)) 
 	return base, nil
 }
 
+// orderAfterEarlierRuns raises the run's ID above those in the location. A clock that is behind would otherwise make the
+// newest backup look like the oldest, which Prune deletes and a restore ignores.
+func (r *Run) orderAfterEarlierRuns(ctx context.Context) error {
+	entries, err := listAllEntries(ctx, r.target, r.header.Partition)
+	for _, entry := range entries {
+		if startedAt, err := time.Parse(idTimeLayout, entry.ID[:len(idTimeLayout)]); err == nil && entry.ID > r.header.Id {
+			r.header.Id = newID(startedAt.Add(time.Microsecond))
+		}
+	}
+	return err
+}
+
 // Begin saves the run's first checkpoint, and returns what it can continue. With isFull that includes no file of a finished
 // backup. onNotice gets a sentence for each damaged manifest or range, which is left out.
 func (r *Run) Begin(ctx context.Context, isFull bool, onNotice func(string)) (*Base, error) {
+	if err := r.orderAfterEarlierRuns(ctx); err != nil {
+		return nil, err
+	}
 	for {
 		base, err := r.readBase(ctx, isFull, onNotice)
 		if err == nil {

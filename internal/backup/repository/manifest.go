@@ -192,6 +192,9 @@ func checkManifest(manifest *Manifest, isFinished bool) error {
 				file.File != nil && (size == 0 || size > MaxFileBytes || !idPattern.MatchString(file.RunId)) {
 				return fmt.Errorf("a file has %d bytes and the run ID %.64q", size, file.RunId)
 			}
+			if len(file.File.GetInlineData()) > 0 {
+				return errors.New("a file has inline data")
+			}
 			if file.ChunkRange != nil {
 				chunkRanges = append(chunkRanges, file.ChunkRange)
 			}

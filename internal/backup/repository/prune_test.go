@@ -193,3 +193,16 @@ func TestBackupsOfTwoClustersNeedSelection(t *testing.T) {
 		t.Errorf("the selected backup is {%v}: %v", found, err)
 	}
 }
+
+func TestBackupIsNewestAlthoughItsClockIsBehind(t *testing.T) {
+	target := location.OpenTemporaryDirectory(t.TempDir())
+	writer := NewWriter(target, testPartition)
+	writer.run.header.Id = newID(time.Now().Add(time.Hour))
+	_, err := writer.Finish(t.Context(), nil)
+	requireNoError(t, err)
+	later, err := addBackup(t, target, "", true)
+	requireNoError(t, err)
+	if found, err := FindBackup(t.Context(), target, Selection{}); err != nil || found.Id != later.Id {
+		t.Errorf("the newest backup is %s, expected %s: %v", found.GetId(), later.Id, err)
+	}
+}

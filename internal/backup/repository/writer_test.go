@@ -79,6 +79,7 @@ func TestDamagedBackupIsRefusedWithItsCause(t *testing.T) {
 		{manifestPattern, "lack the keys", editManifest(func(m *Manifest) { m.Ranges[0].Files = m.Ranges[0].Files[1:] })},
 		{manifestPattern, "covered twice", editManifest(func(m *Manifest) { m.Ranges = append(m.Ranges, proto.CloneOf(m.Ranges[0])) })},
 		{manifestPattern, "run ID", editManifest(func(m *Manifest) { m.Ranges[0].Files[0].RunId = "../.." })},
+		{manifestPattern, "inline data", editManifest(func(m *Manifest) { m.Ranges[0].Files[0].File.InlineData = []byte{1} })},
 		{manifestPattern, "is that of backup", editManifest(func(m *Manifest) { m.Partition = "other" })},
 		{manifestPattern, "its manifest has 300 keys", editManifest(func(m *Manifest) { m.Ranges[0].Summary.DigestLow++ })},
 	} {
