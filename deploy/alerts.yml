@@ -65,6 +65,25 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} has under 1 GB of disk space beyond its margin and reservations."}
 
+      - alert: BulkmoverDiskNearlyFull
+        expr: bulkmover_disk_free_bytes / bulkmover_disk_total_bytes < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of node {{ $labels.node }} is over 85% full."}
+
+      - alert: BulkmoverNoSyncMarker
+        expr: bulkmover_has_sync_marker == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} has no sync marker, so each crash counts as a power loss."}
+
+      - alert: BulkmoverGroupHot
+        expr: |
+          max by (cluster_id, group) (rate(process_cpu_seconds_total{job="bulkmover"}[5m]) / bulkmover_cores) > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A node of group {{ $labels.group }} uses over 80% of its cores."}
+
       - alert: BulkmoverRequestsFailing
         expr: |
           sum by (cluster_id, group) (rate(bulkmover_requests_total{method=~"KV/.*", result=~"overloaded|unavailable|unknown"}[5m]))

@@ -218,3 +218,32 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, cluster_id: a, partition: old}
             exp_annotations: {summary: The latest backup of "old" is over 36 hours old.}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bulkmover_disk_free_bytes{node="4"}', values: 400000000000x20}
+      - {series: 'bulkmover_disk_total_bytes{node="4"}', values: 3000000000000x20}
+      - {series: 'bulkmover_disk_free_bytes{node="5"}', values: 500000000000x20}
+      - {series: 'bulkmover_disk_total_bytes{node="5"}', values: 3000000000000x20}
+      - {series: 'bulkmover_has_sync_marker{node="4"}', values: 1x20}
+      - {series: 'bulkmover_has_sync_marker{node="5"}', values: 0x20}
+      - {series: 'process_cpu_seconds_total{job="bulkmover", cluster_id="a", group="1", node="4"}', values: 0+420x25}
+      - {series: 'bulkmover_cores{job="bulkmover", cluster_id="a", group="1", node="4"}', values: 8x25}
+      - {series: 'process_cpu_seconds_total{job="bulkmover", cluster_id="a", group="2", node="7"}', values: 0+420x25}
+      - {series: 'bulkmover_cores{job="bulkmover", cluster_id="a", group="2", node="7"}', values: 16x25}
+    alert_rule_test:
+      - alertname: BulkmoverDiskNearlyFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "4"}
+            exp_annotations: {summary: The disk of node 4 is over 85% full.}
+      - alertname: BulkmoverNoSyncMarker
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "5"}
+            exp_annotations: {summary: "Node 5 has no sync marker, so each crash counts as a power loss."}
+      - alertname: BulkmoverGroupHot
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: a, group: "1"}
+            exp_annotations: {summary: A node of group 1 uses over 80% of its cores.}

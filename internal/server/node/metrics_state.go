@@ -84,6 +84,11 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	w.add("lagging_partitions",
 		"The partitions that are under repair or waiting for a file.", float64(status.Node.LaggingPartitionCount))
 	w.add("disk_free_bytes", "The free space of the data directory's file system.", float64(status.Node.FreeDiskBytes))
+	if usage, err := c.config.FS.GetDiskUsage(c.config.DataDirectory); err == nil {
+		w.add("disk_total_bytes", "The size of that file system.", float64(usage.TotalBytes))
+	}
+	w.add("has_sync_marker", "1 if the node has a sync marker, which proves its log after a crash.", convertFlag(c.replica.HasSyncMarker()))
+	w.add("cores", "The number of cores that the node may use.", float64(c.load.coreCount))
 	w.add("disk_available_bytes", "The free space less the safety margin and the reservations of moves.",
 		float64(status.Node.AvailableDiskBytes))
 	w.add("staging_bytes", "The size of the staged files.", float64(status.Node.StagingBytes))

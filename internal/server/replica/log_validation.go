@@ -114,3 +114,6 @@ func (r *Replica) GetUnprovenStartID() uint64 {
 	defer r.peers.mutex.RUnlock()
 	return r.peers.metadata.UnprovenStartId
 }
+
+// HasSyncMarker reports whether the host has given the replica a sync marker.
+func (r *Replica) HasSyncMarker() bool { return r.config.SyncMarker != nil }
