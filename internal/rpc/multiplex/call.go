@@ -80,7 +80,7 @@ func (c *Call) Wait(ctx context.Context, response proto.Message) error {
 		}
 		return status.ErrorProto(failure)
 	}
-	if err := proto.Unmarshal(c.result.Response, response); err != nil {
+	if err := decodeResponse(c.result.Response, response); err != nil {
 		return status.Errorf(codes.Internal, "decode the response: %v", err)
 	}
 	return nil

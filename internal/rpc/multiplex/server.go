@@ -105,7 +105,7 @@ func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
 func encodeResult(response proto.Message, err error) *bulkmoverpb.ResultBatch_Result {
 	result := &bulkmoverpb.ResultBatch_Result{}
 	if err == nil {
-		result.Response, err = proto.Marshal(response)
+		result.Response, err = encodeResponse(response)
 	}
 	result.RequiresUnary = errors.Is(err, ErrRequiresUnary)
 	if err != nil && !result.RequiresUnary {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/pacing"
@@ -158,9 +159,22 @@ func (s kvServer) MultiGet(
 }
 
 func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
-	response := &bulkmoverpb.ScanResponse{FollowerReadPercent: s.getFollowerReadPercent(request.Partition)}
-	return response, s.readView(ctx, request, func(view *partition.View, yield func()) (int, error) {
-		byteCount, err := readPage(ctx, view, request, response, yield)
+	response := &bulkmoverpb.ScanResponse{}
+	return response, s.scanPage(ctx, request, response, newRecordAppender(response))
+}
+
+// scanEncodedPage is Scan for a multiplexed call.
+func (s kvServer) scanEncodedPage(ctx context.Context, request *bulkmoverpb.ScanRequest) (multiplex.ScanPage, error) {
+	page := multiplex.NewScanPage(&bulkmoverpb.ScanResponse{})
+	return page, s.scanPage(ctx, request, page.ScanResponse, page.AddRecord)
+}
+
+func (s kvServer) scanPage(
+	ctx context.Context, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse, addRecord func(key, value []byte),
+) error {
+	response.FollowerReadPercent = s.getFollowerReadPercent(request.Partition)
+	return s.readView(ctx, request, func(view *partition.View, yield func()) (int, error) {
+		byteCount, err := visitPage(ctx, view, request, response, yield, addRecord)
 		startKey, _ := getScanBounds(request)
 		s.keySampler.RecordKey(request.Partition, startKey)
 		s.warming.Reads.RecordScan(request.Partition, startKey, byteCount)

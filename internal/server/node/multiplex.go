@@ -65,7 +65,7 @@ func (s kvServer) serveMultiplexedCall(
 	case bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET:
 		return serveEncodedRequest(ctx, s.node, "KV/MultiGet", request, &bulkmoverpb.MultiGetRequest{}, s.MultiGet)
 	case bulkmoverpb.CallBatch_Call_METHOD_SCAN:
-		return serveEncodedRequest(ctx, s.node, "KV/Scan", request, &bulkmoverpb.ScanRequest{}, s.Scan)
+		return serveEncodedRequest(ctx, s.node, "KV/Scan", request, &bulkmoverpb.ScanRequest{}, s.scanEncodedPage)
 	case bulkmoverpb.CallBatch_Call_METHOD_BATCH:
 		return serveEncodedRequest(ctx, s.node, "KV/Batch", request, &bulkmoverpb.BatchRequest{}, s.Batch)
 	case bulkmoverpb.CallBatch_Call_METHOD_CONDITIONAL_BATCH:

@@ -41,16 +41,30 @@ func getScanBounds(request *bulkmoverpb.ScanRequest) (start, end []byte) {
 	return start, end
 }
 
-// readPage fills response, and returns the size of its records. It passes deleted keys only within the requested
-// range, and only while the page has room and the caller is waiting. It calls yield after each scanStepCount keys.
+// readPage is visitPage that adds the records to response.
 func readPage(
 	ctx context.Context, view *partition.View, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse,
 	yield func(),
 ) (byteCount int, _ error) {
-	response.Version = view.GetState().Summary.GetVersion()
-	hasReachedLimit := func() bool { return request.Limit > 0 && uint32(len(response.Records)) == request.Limit }
-	var stopError error
+	return visitPage(ctx, view, request, response, yield, newRecordAppender(response))
+}
+
+func newRecordAppender(response *bulkmoverpb.ScanResponse) func(key, value []byte) {
 	var allocator recordAllocator
+	return func(key, value []byte) { response.Records = append(response.Records, allocator.copyRecord(key, value)) }
+}
+
+// visitPage fills the other fields of response, and returns the size of the records that it gives to addRecord.
+// It passes deleted keys only within the requested range, and only while the page has room and the caller is waiting.
+// It calls yield after each scanStepCount keys.
+func visitPage(
+	ctx context.Context, view *partition.View, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse,
+	yield func(), addRecord func(key, value []byte),
+) (byteCount int, _ error) {
+	recordCount := 0
+	response.Version = view.GetState().Summary.GetVersion()
+	hasReachedLimit := func() bool { return request.Limit > 0 && uint32(recordCount) == request.Limit }
+	var stopError error
 	keyCount, keysSinceRecord := 0, 0
 	admitKey := func(key []byte) bool {
 		keyCount++
@@ -78,17 +92,16 @@ func readPage(
 	}
 	err := view.ScanGated(start, end, admitKey, func(key, value []byte) bool {
 		keysSinceRecord = 0
-		count := len(response.Records)
-		pageBytes := byteCount + len(key) + len(value) + count*recordOverheadBytes
-		if hasReachedLimit() || count > 0 && pageBytes > maxPageBytes {
+		pageBytes := byteCount + len(key) + len(value) + recordCount*recordOverheadBytes
+		if hasReachedLimit() || recordCount > 0 && pageBytes > maxPageBytes {
 			response.NextKey = bytes.Clone(key)
 			return false
 		}
 		if stopError = reserveResponse(ctx, pageBytes); stopError != nil {
 			return false
 		}
-		response.Records = append(response.Records, allocator.copyRecord(key, value))
-		byteCount += len(key) + len(value)
+		addRecord(key, value)
+		recordCount, byteCount = recordCount+1, byteCount+len(key)+len(value)
 		return true
 	})
 	return byteCount, cmp.Or(err, stopError)

@@ -1,0 +1,90 @@
+package multiplex
+
+import (
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+)
+
+// Building and encoding a message for each record of a page costs half as much as reading the records, and decoding them
+// more. Both ends therefore handle ScanResponse.records in wire format. See journal/request-cost.md.
+
+// Each of these tags is one byte: a field number and the type for bytes.
+const recordsTag, keyTag, valueTag = 1<<3 | 2, 1<<3 | 2, 2<<3 | 2
+
+// ScanPage is a ScanResponse whose records are encoded as they are added. A Handler may return it in place of one.
+type ScanPage struct {
+	*bulkmoverpb.ScanResponse
+	records *[]byte
+}
+
+var pageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// NewScanPage returns a page that has the other fields of response.
+func NewScanPage(response *bulkmoverpb.ScanResponse) ScanPage {
+	return ScanPage{ScanResponse: response, records: pageBufferPool.Get().(*[]byte)}
+}
+
+// AddRecord copies key, which is not empty, and value.
+func (p ScanPage) AddRecord(key, value []byte) {
+	recordBytes := 1 + protowire.SizeBytes(len(key))
+	if len(value) > 0 {
+		recordBytes += 1 + protowire.SizeBytes(len(value))
+	}
+	encoded := protowire.AppendVarint(append(*p.records, recordsTag), uint64(recordBytes))
+	if encoded = protowire.AppendBytes(append(encoded, keyTag), key); len(value) > 0 {
+		encoded = protowire.AppendBytes(append(encoded, valueTag), value)
+	}
+	*p.records = encoded
+}
+
+// encodeResponse is proto.Marshal. A ScanPage must not be used afterwards.
+func encodeResponse(response proto.Message) ([]byte, error) {
+	page, isPage := response.(ScanPage)
+	if !isPage {
+		return proto.Marshal(response)
+	}
+	encoded := append(make([]byte, 0, len(*page.records)+proto.Size(page.ScanResponse)), *page.records...)
+	*page.records = (*page.records)[:0]
+	pageBufferPool.Put(page.records)
+	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(encoded, page.ScanResponse)
+}
+
+// decodeResponse is proto.Unmarshal, except that the records of a ScanResponse can refer to encoded.
+func decodeResponse(encoded []byte, response proto.Message) error {
+	page, isPage := response.(*bulkmoverpb.ScanResponse)
+	if !isPage {
+		return proto.Unmarshal(encoded, response)
+	}
+	recordCount := 0
+	for record, rest := consumeBytesField(encoded, recordsTag); record != nil; record, rest = consumeBytesField(rest, recordsTag) {
+		recordCount++
+	}
+	page.Reset()
+	records := make([]bulkmoverpb.Record, recordCount)
+	page.Records = make([]*bulkmoverpb.Record, 0, recordCount)
+	for index := range records {
+		fields, rest := consumeBytesField(encoded, recordsTag)
+		records[index].Key, fields = consumeBytesField(fields, keyTag)
+		if records[index].Value, fields = consumeBytesField(fields, valueTag); len(fields) > 0 {
+			break // The general decoder takes this record, and the rest.
+		}
+		page.Records, encoded = append(page.Records, &records[index]), rest
+	}
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, page)
+}
+
+// consumeBytesField returns nil and all of encoded unless that begins with a valid field that has tag.
+func consumeBytesField(encoded []byte, tag byte) (content, rest []byte) {
+	if len(encoded) == 0 || encoded[0] != tag {
+		return nil, encoded
+	}
+	content, length := protowire.ConsumeBytes(encoded[1:])
+	if length < 0 {
+		return nil, encoded
+	}
+	return content[:len(content):len(content)], encoded[1+length:]
+}
