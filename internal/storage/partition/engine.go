@@ -66,8 +66,8 @@ type Engine struct {
 	// writeIterators has a unit for each iterator that reads previous records for writes. An iterator holds a block of
 	// each level, which can be as large as a value. Writes never wait for a unit: without one they use point reads.
 	writeIterators *semaphore.Weighted
-	// writeCheckers runs the point reads of CheckWriteInputs.
-	writeCheckers *workerpool.Pool[func()]
+	// recordReaders runs the reads of the previous records of writes.
+	recordReaders *workerpool.Pool[func()]
 	// storeSlots has a unit for each store that is open or opening. Pebble panics if it runs out of descriptors.
 	storeSlots    *semaphore.Weighted
 	storeLimit    int
@@ -123,7 +123,7 @@ func NewEngine(config EngineConfig) *Engine {
 		descriptors:    &descriptorPool{limit: cmp.Or(config.OpenTableCount, defaultOpenTableCount)},
 		blockReads:     newBlockReadSemaphore(cmp.Or(config.ReadCount, defaultReadCount)),
 		writeIterators: semaphore.NewWeighted(int64(cmp.Or(config.ReadCount, defaultReadCount)+1) / 2),
-		writeCheckers:  workerpool.New(func(read func()) { read() }),
+		recordReaders:  workerpool.New(func(read func()) { read() }),
 		storeSlots:     semaphore.NewWeighted(int64(cmp.Or(config.StoreCount, math.MaxInt))),
 		storeLimit:     config.StoreCount,
 		compactions: newCompactionLimiter(min(max(coreCount/2, 2), 8,
@@ -208,7 +208,7 @@ func (e *Engine) Close() {
 	}
 	e.stopWorkers()
 	e.workers.Wait()
-	defer e.writeCheckers.Close()
+	defer e.recordReaders.Close()
 	e.fileCache.Unref()
 	e.blockCache.Unref()
 	e.recordCache.close()

@@ -2,12 +2,12 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/move/digest"
 )
@@ -85,17 +85,22 @@ func (s *Store) readRecordsInParallel(records []*trackedRecord, maxWorkerCount i
 	if len(records) <= keysPerWorker {
 		return s.readSortedRecords(records)
 	}
-	var workers errgroup.Group
+	// A new goroutine would first grow its stack for Pebble, which costs as much as several reads.
+	results, workerCount := make(chan error, maxWorkerCount), 0
 	var totalCostBytes atomic.Int64
 	for share := range slices.Chunk(records, keysPerWorker) {
-		workers.Go(func() error {
+		workerCount++
+		s.engine.recordReaders.Start(func() {
 			costBytes, err := s.readSortedRecords(share)
 			totalCostBytes.Add(int64(costBytes))
-			return err
+			results <- err
 		})
 	}
-	err := workers.Wait()
-	return int(totalCostBytes.Load()), err
+	var firstError error
+	for range workerCount {
+		firstError = cmp.Or(firstError, <-results)
+	}
+	return int(totalCostBytes.Load()), firstError
 }
 
 // readSortedRecords scans where records are dense, and uses point reads elsewhere. One batch can have several dense

@@ -74,7 +74,7 @@ func (s *Store) readKeys(keys [][]byte, workerCount int) error {
 	// A write keeps its goroutine until it has applied, so a busy node starts many. Growing the stack of each for Pebble
 	// would cost as much as the read.
 	result := make(chan error, 1)
-	s.engine.writeCheckers.Start(func() { result <- s.visitKeys(keys[firstUncached:]) })
+	s.engine.recordReaders.Start(func() { result <- s.visitKeys(keys[firstUncached:]) })
 	return <-result
 }
 
