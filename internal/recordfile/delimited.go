@@ -36,7 +36,7 @@ type column struct {
 	isBase64 bool
 }
 
-// readHeader reads up to the first row that is not empty. A file without one has no records.
+// readHeader reads up to the first row that is not empty.
 func (r *Reader) readHeader() error {
 	for {
 		line, readError := appendRestOfLine(nil, r.input, maxHeaderBytes)
@@ -55,7 +55,7 @@ func (r *Reader) readHeader() error {
 			return err
 		}
 		if readError != nil {
-			return nil
+			return errors.New("the file is empty; " + expectedHeader)
 		}
 	}
 }

@@ -69,6 +69,7 @@ func TestReaderNamesTheLineAndCause(t *testing.T) {
 	longPrefix := "key,value\n" + strings.Repeat("a,\"b\nc\"\n", BlockBytes/4)
 	compressed := compress(longPrefix)
 	for _, test := range []struct{ content, expected string }{
+		{"", "the file is empty"},
 		{"a,b\n", `line 1: unknown column "a"`},
 		{"\nEdges\nkey,value\n", `line 2: found "Edges"`},
 		{"key,\n", "line 1: a column is missing"},
