@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
 const drainConfirmationTimeout, drainConfirmationInterval = 10 * time.Second, 100 * time.Millisecond
@@ -30,28 +33,12 @@ From then on, drains and rebalancing plans move nothing into the group, until 'g
 		if err != nil {
 			return err
 		}
-		// A wrong group ID is reported before the load is measured.
-		immediate := planning
-		immediate.window = 0
-		cluster, err := immediate.measureCluster(in)
-		if err == nil {
-			err = cluster.CheckGroup(id)
-		}
-		if err == nil {
-			cluster, err = planning.measureCluster(in)
-		}
-		if err != nil {
-			return err
-		}
-		plan, err := cluster.PlanDrain(id)
+		plan, err := in.planDrain(id, planning, isDryRun)
 		if err != nil {
 			return err
 		}
 		if isDryRun {
 			return in.printPlan(plan)
-		}
-		if _, err := in.setGroupDraining(id, true); err != nil {
-			return err
 		}
 		if err := in.applyPlan(plan, options, flags.isDetached); err != nil || flags.isDetached ||
 			options.HoldCutover || in.ctx.Err() != nil {
@@ -63,6 +50,40 @@ From then on, drains and rebalancing plans move nothing into the group, until 'g
 	return flags.addFlags(planning.addFlags(cmd))
 }
 
+// planDrain marks the group with id as draining before it measures the load, so that a concurrent drain or plan moves
+// nothing into it. It takes the mark back if it has no plan, and sets none for a dry run.
+func (in *invocation) planDrain(id uint64, planning planFlags, isDryRun bool) (plan *rebalance.Plan, err error) {
+	// A wrong group ID is reported before the load is measured.
+	immediate := planning
+	immediate.window = min(planning.window, 0)
+	cluster, err := immediate.measureCluster(in)
+	if err != nil {
+		return nil, err
+	}
+	wasDraining, err := cluster.CheckGroup(id)
+	if err != nil {
+		return nil, err
+	}
+	if !isDryRun && !wasDraining {
+		if _, err := in.setGroupDraining(in.ctx, id, true); err != nil {
+			return nil, err
+		}
+		defer func() {
+			if err != nil {
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), drainConfirmationTimeout)
+				defer cancel()
+				if _, undoError := in.setGroupDraining(ctx, id, false); undoError != nil {
+					err = errors.Join(err, fmt.Errorf("group %d is still marked as draining: %w", id, undoError))
+				}
+			}
+		}()
+	}
+	if cluster, err = planning.measureCluster(in); err != nil {
+		return nil, err
+	}
+	return cluster.PlanDrain(id)
+}
+
 func newGroupUndrainCommand() *cobra.Command {
 	return newIDCommand("group", &cobra.Command{
 		Use:     "undrain GROUP",
@@ -71,13 +92,13 @@ func newGroupUndrainCommand() *cobra.Command {
 		Example: "  bulkmover group undrain 3",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation, id uint64) error {
-		return in.printGroup(in.setGroupDraining(id, false))
+		return in.printGroup(in.setGroupDraining(in.ctx, id, false))
 	})
 }
 
-func (in *invocation) setGroupDraining(id uint64, isDraining bool) (*bulkmoverpb.GroupStatus, error) {
+func (in *invocation) setGroupDraining(ctx context.Context, id uint64, isDraining bool) (*bulkmoverpb.GroupStatus, error) {
 	request := &bulkmoverpb.SetGroupDrainingRequest{Group: id, Draining: isDraining}
-	return in.client.Admin().SetGroupDraining(in.ctx, request)
+	return in.client.Admin().SetGroupDraining(ctx, request)
 }
 
 // waitUntilDrained waits for the other moves out of the group with id, and fails unless it is then empty.

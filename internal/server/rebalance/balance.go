@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
@@ -34,6 +36,9 @@ func (c *Cluster) PlanBalance(maxMoveCount int) *Plan {
 			notes = append(notes, note)
 		}
 		if selected == nil {
+			if len(notes) > 0 {
+				notes = append(notes, c.describeDegradedGroups()...)
+			}
 			return c.buildPlan(notes)
 		}
 		if len(c.moves) >= maxMoveCount {
@@ -45,7 +50,17 @@ func (c *Cluster) PlanBalance(maxMoveCount int) *Plan {
 	}
 }
 
-// listOverloadedGroups returns the groups above the mean by more than the tolerance, most loaded first.
+func (c *Cluster) describeDegradedGroups() (notes []string) {
+	for _, each := range c.groups {
+		if each.exclusion == "" && each.degradation != "" {
+			notes = append(notes, fmt.Sprintf("Group %d receives no partition, because it %s.", each.id, each.degradation))
+		}
+	}
+	return notes
+}
+
+// listOverloadedGroups returns the groups above the mean by more than the tolerance, most loaded first. It omits a
+// negligible load.
 func (c *Cluster) listOverloadedGroups() []*group {
 	totalLoad, groupCount := 0.0, 0
 	for _, each := range c.groups {
@@ -54,7 +69,7 @@ func (c *Cluster) listOverloadedGroups() []*group {
 		}
 	}
 	overloaded := slices.DeleteFunc(slices.Clone(c.groups), func(each *group) bool {
-		return each.load*float64(groupCount) <= totalLoad*(1+tolerance)
+		return each.load*float64(groupCount) <= totalLoad*(1+tolerance) || each.load < c.metric.getMinLoad()
 	})
 	slices.SortStableFunc(overloaded, func(a, b *group) int { return cmp.Compare(b.load, a.load) })
 	return overloaded
@@ -67,6 +82,32 @@ type candidate struct {
 	gain float64
 }
 
+// listHealthyGroups returns the groups that are not degraded, least loaded first.
+func (c *Cluster) listHealthyGroups() []*group {
+	healthy := slices.DeleteFunc(slices.Clone(c.groups), func(each *group) bool { return each.degradation != "" })
+	slices.SortStableFunc(healthy, func(a, b *group) int { return cmp.Compare(a.load, b.load) })
+	return healthy
+}
+
+// selectDestination returns the first of destinations that can take moved, or nil. It passes over one whose leader would
+// lack cores, unless source lacks more.
+func (c *Cluster) selectDestination(moved *partition, source *group, destinations []*group) *group {
+	for _, destination := range destinations {
+		if !c.canReceive(destination, moved) {
+			continue
+		}
+		if c.usedCores[moved.Name] == 0 {
+			return destination
+		}
+		projectedCores := c.sumUsedCores(destination) + c.usedCores[moved.Name]
+		if !bulkmoverpb.ExceedsCPUCapacity(projectedCores, destination.coreCount) ||
+			projectedCores*float64(source.coreCount) < c.sumUsedCores(source)*float64(destination.coreCount) {
+			return destination
+		}
+	}
+	return nil
+}
+
 // selectMove returns the best move out of source, or else a note on why there is none.
 func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
 	heaviest := slices.MaxFunc(source.partitions, func(a, b *partition) int { return cmp.Compare(a.load, b.load) })
@@ -76,12 +117,12 @@ func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
 			source.id, messagepb.GetPartitionName(heaviest.Name), 100*heaviest.load/source.load)
 	}
 	var candidates []*candidate
-	bestGain := 0.0
+	bestGain, destinations := 0.0, c.listHealthyGroups()
 	for _, moved := range source.partitions {
 		if moved.isMoving || moved.load == 0 {
 			continue
 		}
-		if destination := c.selectDestination(moved, getLoad); destination != nil {
+		if destination := c.selectDestination(moved, source, destinations); destination != nil {
 			if gain := min(moved.load, source.load-destination.load-moved.load); gain >= moved.load*minGainFraction {
 				candidates, bestGain =
 					append(candidates, &candidate{moved, source, destination, gain}), max(bestGain, gain)

@@ -30,6 +30,9 @@ type group struct {
 	id uint64
 	// exclusion says why the group may receive no partition, as in "has no leader"; "" if it may.
 	exclusion string
+	// degradation says, in the same form, why only a drain without another placement may use the group; "" if it is healthy.
+	degradation string
+	isDraining  bool
 	// coreCount is that of the leader.
 	coreCount uint32
 	// storeCount includes kept copies, and open and planned moves into the group. An outgoing move does not lower it,
@@ -65,7 +68,7 @@ func newCluster(
 		if reported.Id == 0 {
 			continue
 		}
-		added := &group{id: reported.Id, exclusion: findExclusion(reported), coreCount: reported.LeaderCoreCount}
+		added := &group{id: reported.Id, exclusion: findExclusion(reported), isDraining: reported.Draining, coreCount: reported.LeaderCoreCount}
 		added.storeCount, added.maxStoreCount = countStores(reported, status.Moves), reported.Inventory.GetMaxStoreCount()
 		groups[added.id], c.groups = added, append(c.groups, added)
 	}
@@ -129,6 +132,15 @@ func (g *group) addPartition(added *partition) {
 	g.logicalBytes += added.LogicalBytes
 }
 
+func (g *group) removePartition(removed *partition) {
+	remaining := slices.DeleteFunc(g.partitions, func(each *partition) bool { return each == removed })
+	// Summing again leaves no rounding error in the load of an emptied group.
+	g.partitions, g.load, g.logicalBytes = remaining[:0], 0, 0
+	for _, each := range remaining {
+		g.addPartition(each)
+	}
+}
+
 func (g *group) getState() GroupState {
 	return GroupState{Load: g.load, LogicalBytes: g.logicalBytes, PartitionCount: len(g.partitions)}
 }
@@ -149,33 +161,30 @@ func (c *Cluster) ExcludeGroup(id uint64) error {
 	return err
 }
 
-// selectDestination returns the group with the lowest getCost that can take moved, or nil.
-func (c *Cluster) selectDestination(moved *partition, getCost func(*group) float64) (selected *group) {
-	for _, candidate := range c.groups {
-		if candidate.id != moved.Group && candidate.exclusion == "" && !candidate.isAtStoreLimit() &&
-			(selected == nil || getCost(candidate) < getCost(selected)) && c.hasSpaceFor(moved, candidate) {
-			selected = candidate
-		}
-	}
-	return selected
+// canReceive reports whether destination, which can be degraded, can take moved.
+func (c *Cluster) canReceive(destination *group, moved *partition) bool {
+	return destination.id != moved.Group && destination.exclusion == "" && !destination.isAtStoreLimit() && c.hasSpaceFor(moved, destination)
 }
-
-func getLoad(g *group) float64 { return g.load }
 
 func (c *Cluster) addMove(moved *partition, source, destination *group) {
 	moved.isMoving = true
-	remaining := slices.DeleteFunc(source.partitions, func(each *partition) bool { return each == moved })
-	// Summing again leaves no rounding error in the load of an emptied group.
-	source.partitions, source.load, source.logicalBytes = remaining[:0], 0, 0
-	for _, each := range remaining {
-		source.addPartition(each)
-	}
+	source.removePartition(moved)
 	destination.addPartition(moved)
 	destination.storeCount++
 	c.space.Reserve(destination.id, moved.getRequiredBytes())
 	planned := NewMove(moved.Partition, source.id, destination.id)
 	planned.Load = moved.load
 	c.moves = append(c.moves, planned)
+}
+
+// undoMove reverts the latest addMove, which had the same arguments.
+func (c *Cluster) undoMove(moved *partition, source, destination *group) {
+	moved.isMoving = false
+	destination.removePartition(moved)
+	source.addPartition(moved)
+	destination.storeCount--
+	c.space.Release(destination.id, moved.getRequiredBytes())
+	c.moves = c.moves[:len(c.moves)-1]
 }
 
 func (c *Cluster) buildPlan(notes []string) *Plan {
@@ -197,14 +206,18 @@ func (c *Cluster) describeCPUShortage(destination *group) (note string) {
 	receivesTraffic := slices.ContainsFunc(c.moves, func(move Move) bool {
 		return move.DestinationGroup == destination.id && c.usedCores[move.Partition] > 0
 	})
-	projectedCores := 0.0
-	for _, each := range destination.partitions {
-		projectedCores += c.usedCores[each.Name]
-	}
+	projectedCores := c.sumUsedCores(destination)
 	if !receivesTraffic || !bulkmoverpb.ExceedsCPUCapacity(projectedCores, destination.coreCount) {
 		return ""
 	}
 	return fmt.Sprintf("Group %d may lack the CPU capacity for the traffic that it receives: "+
 		"its leader would use about %.1f of its %d cores. Add a group, or exclude this one.",
 		destination.id, projectedCores, destination.coreCount)
+}
+
+func (c *Cluster) sumUsedCores(g *group) (usedCores float64) {
+	for _, each := range g.partitions {
+		usedCores += c.usedCores[each.Name]
+	}
+	return usedCores
 }

@@ -3,14 +3,19 @@ package rebalance
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 )
 
+// maxRevisionCount bounds the choices that one search for a drain's placement takes back.
+const maxRevisionCount = 10_000
+
 // PlanDrain returns a move for each partition of the group with id that is not already leaving it.
-// Loaded partitions go to the least loaded groups, the heaviest first, and idle ones to the smallest.
+// Loaded partitions go to the least loaded groups, the heaviest first, and idle ones to the emptiest. If they do not fit
+// that way, they are packed by size. Only if that fails too does a degraded group receive any.
 func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 	source, err := c.findGroup(id)
 	if err != nil {
@@ -22,33 +27,109 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 				move.Id, move.Partition, id)
 		}
 	}
-	partitions := slices.Clone(source.partitions)
-	slices.SortStableFunc(partitions, func(a, b *partition) int {
+	if index := slices.IndexFunc(source.partitions, func(each *partition) bool { return !each.isAvailable() }); index >= 0 {
+		return nil, fmt.Errorf("group %d cannot be drained: %s", id, source.partitions[index].UnavailableReason)
+	}
+	byLoad := slices.SortedStableFunc(slices.Values(source.partitions), func(a, b *partition) int {
 		return cmp.Or(cmp.Compare(b.load, a.load), cmp.Compare(b.LogicalBytes, a.LogicalBytes))
 	})
-	for _, moved := range partitions {
-		if !moved.isAvailable() {
-			return nil, fmt.Errorf("group %d cannot be drained: %s", id, moved.UnavailableReason)
+	bySize := slices.SortedStableFunc(slices.Values(byLoad), func(a, b *partition) int {
+		return cmp.Compare(b.getRequiredBytes(), a.getRequiredBytes())
+	})
+	for _, allowsDegraded := range []bool{false, true} {
+		spread := &placement{Cluster: c, source: source, allowsDegraded: allowsDegraded, getCost: c.newSpreadingCost()}
+		packed := &placement{
+			Cluster: c, source: source, allowsDegraded: allowsDegraded, getCost: c.getPackingCost, revisionCount: maxRevisionCount,
 		}
-		getCost := getLoad
-		if moved.load == 0 {
-			// The count spreads empty partitions.
-			getCost = func(g *group) float64 { return float64(g.logicalBytes) + float64(len(g.partitions)) }
+		if spread.placePartitions(byLoad) || packed.placePartitions(bySize) {
+			return c.buildPlan(c.describeDegradedDestinations()), nil
 		}
-		destination := c.selectDestination(moved, getCost)
-		if destination == nil {
-			return nil, fmt.Errorf("group %d cannot be drained: no other group can take partition %q%s",
-				id, moved.Name, c.describeRefusals(moved))
-		}
-		c.addMove(moved, source, destination)
+		err = spread.firstFailure
 	}
-	return c.buildPlan(nil), nil
+	return nil, err
 }
 
-// CheckGroup returns an error unless id is a data group.
-func (c *Cluster) CheckGroup(id uint64) error {
-	_, err := c.findGroup(id)
-	return err
+// placement is one depth-first search for the destinations of a drain.
+type placement struct {
+	*Cluster
+	source         *group
+	allowsDegraded bool
+	// getCost orders the destinations of a partition.
+	getCost func(*partition, *group) float64
+	// revisionCount is the number of choices that the search may still replace.
+	revisionCount int
+	firstFailure  error
+}
+
+// placePartitions adds a move for each of partitions. If it returns false, it has added none.
+func (p *placement) placePartitions(partitions []*partition) bool {
+	if len(partitions) == 0 {
+		return true
+	}
+	moved, costs := partitions[0], map[*group]float64{}
+	var destinations []*group
+	for _, each := range p.groups {
+		if (p.allowsDegraded || each.degradation == "") && p.canReceive(each, moved) {
+			destinations, costs[each] = append(destinations, each), p.getCost(moved, each)
+		}
+	}
+	if len(destinations) == 0 && p.firstFailure == nil {
+		p.firstFailure = fmt.Errorf("group %d cannot be drained: no other group can take partition %q%s",
+			p.source.id, moved.Name, p.describeRefusals(moved))
+	}
+	slices.SortStableFunc(destinations, func(a, b *group) int { return cmp.Compare(costs[a], costs[b]) })
+	for _, destination := range destinations {
+		if p.addMove(moved, p.source, destination); p.placePartitions(partitions[1:]) {
+			return true
+		}
+		p.undoMove(moved, p.source, destination)
+		if p.revisionCount--; p.revisionCount < 0 {
+			break
+		}
+	}
+	return false
+}
+
+// getFullness returns the share of the space for partitions that g uses.
+func (c *Cluster) getFullness(g *group) float64 {
+	space, _ := c.space.GetSpace(g.id)
+	return float64(g.logicalBytes) / max(float64(g.logicalBytes)+float64(space.AvailableBytes), 1)
+}
+
+// newSpreadingCost returns a placement.getCost that is a group's load. For an idle partition it is the sum of the group's
+// shares of the cluster's fullness and of its partitions.
+func (c *Cluster) newSpreadingCost() func(*partition, *group) float64 {
+	totalFullness, totalCount := math.SmallestNonzeroFloat64, 0
+	for _, each := range c.groups {
+		totalFullness, totalCount = totalFullness+c.getFullness(each), totalCount+len(each.partitions)
+	}
+	return func(moved *partition, destination *group) float64 {
+		if moved.load > 0 {
+			return destination.load
+		}
+		return c.getFullness(destination)/totalFullness + float64(len(destination.partitions))/float64(totalCount)
+	}
+}
+
+// getPackingCost is a placement.getCost that prefers the tightest fit.
+func (c *Cluster) getPackingCost(_ *partition, destination *group) float64 {
+	space, _ := c.space.GetSpace(destination.id)
+	return float64(space.AvailableBytes)
+}
+
+func (c *Cluster) describeDegradedDestinations() (notes []string) {
+	for _, each := range c.groups {
+		if each.degradation != "" && slices.ContainsFunc(c.moves, func(move Move) bool { return move.DestinationGroup == each.id }) {
+			notes = append(notes, fmt.Sprintf("Group %d %s, but the partitions fit nowhere else.", each.id, each.degradation))
+		}
+	}
+	return notes
+}
+
+// CheckGroup returns an error unless id is a data group, and otherwise whether it is draining.
+func (c *Cluster) CheckGroup(id uint64) (isDraining bool, err error) {
+	found, err := c.findGroup(id)
+	return err == nil && found.isDraining, err
 }
 
 // describeRefusals says why each of the first other groups cannot take moved.

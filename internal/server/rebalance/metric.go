@@ -58,6 +58,18 @@ func (m Metric) GetValue(subject Subject) float64 {
 	}
 }
 
+// getMinLoad returns the load below which a group is not worth unloading.
+func (m Metric) getMinLoad() float64 {
+	switch m {
+	case Bandwidth:
+		return 10_000
+	case Size:
+		return 0
+	default:
+		return 10
+	}
+}
+
 // FormatValue returns a result of GetValue with its unit.
 func (m Metric) FormatValue(value float64) string {
 	switch m {
@@ -70,13 +82,11 @@ func (m Metric) FormatValue(value float64) string {
 	}
 }
 
-// Measure samples every partition, or each of its ranges, for window, and returns the cluster at its end with each partition's
-// mean load. The partitions of an unavailable group count as empty and idle.
+// Measure samples every partition, or each of its ranges, for window. See Window.BuildCluster.
 func Measure(
 	ctx context.Context, admin bulkmoverpb.AdminClient, metric Metric, window time.Duration,
 ) (*Cluster, error) {
-	sampleCount := 1 + int(window/bulkmoverpb.LoadInterval)
-	meanLoads, meanCores := map[string]float64{}, map[string]float64{}
+	sampleCount, samples := 1+int(window/bulkmoverpb.LoadInterval), NewWindow(metric)
 	for index := 1; ; index++ {
 		// A move that ends between these calls is in status, so its partition is never planned twice.
 		status, err := admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
@@ -87,15 +97,8 @@ func Measure(
 		if err != nil {
 			return nil, err
 		}
-		ranges := messagepb.FlattenRanges(listed.Partitions...)
-		for _, partition := range ranges {
-			meanLoads[partition.Name] += metric.GetValue(partition) / float64(sampleCount)
-			meanCores[partition.Name] += partition.Load.GetUsedCores() / float64(sampleCount)
-		}
-		if index >= sampleCount {
-			cluster := newCluster(metric, status, ranges, meanLoads)
-			cluster.usedCores = meanCores
-			return cluster, nil
+		if samples.AddSample(status, messagepb.FlattenRanges(listed.Partitions...)); index >= sampleCount {
+			return samples.BuildCluster(), nil
 		}
 		if err := notify.Sleep(ctx, bulkmoverpb.LoadInterval); err != nil {
 			return nil, err

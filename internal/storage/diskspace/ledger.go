@@ -60,6 +60,13 @@ func (l *Ledger) Reserve(groupID, byteCount uint64) {
 	}
 }
 
+// Release reverts a call of Reserve.
+func (l *Ledger) Release(groupID, byteCount uint64) {
+	for _, each := range l.nodesByGroup[groupID] {
+		each.reservedBytes -= byteCount
+	}
+}
+
 // GetSpace returns the space of the group's fullest file system. isKnown is false if no node has reported.
 func (l *Ledger) GetSpace(groupID uint64) (space Space, isKnown bool) {
 	nodeCounts := map[*disk]uint64{}
