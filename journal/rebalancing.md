@@ -43,6 +43,19 @@ from 2.00 to 1.10 in 63 moves; with 333 groups and 100,000 partitions, building 
 On a real cluster of 3 groups with 3,700 requests/s on group 1, three moves under checked traffic gave 1,070, 1,316 and 1,293 requests/s.
 The next plan was empty.
 
+## Wrong inputs and failed drains
+
+Six reproductions showed plans that were right for their inputs, and wrong for the cluster. `Window` now turns samples into those inputs, without I/O.
+
+| Fault | Rule | Rejected |
+| --- | --- | --- |
+| A slow group completes few requests, and so looked idle | A slow, saturated or recently leaderless group is degraded, and only a drain's last resort | `slow_reason`, which compares a group's nodes with each other, and misses three slow disks |
+| An outage, an election or a move counted as no load | A sample counts once the same leader has served the partition at the two before it | The move's end time, which needs two clocks to agree |
+| Four reads caused a move | A minimum load for the source | A price for each copied byte, which needs the hardware's rates |
+| A greedy drain failed although its partitions fit | Best fit by size follows, with up to 10,000 revised choices | An unbounded search |
+| All empty partitions went to one group | Shares of the fullness and of the partition count, added | A fixed size for an empty partition, which suits one scale |
+| Two drains filled each other's groups | The mark precedes the measurement | |
+
 ## Not built
 
 - **An automatic balancer.** Load moves within seconds and a large move takes hours, so an operator reviews the plan.
