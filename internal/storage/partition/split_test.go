@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -144,7 +145,8 @@ func TestDigestScanResumesAfterARestart(t *testing.T) {
 	t.Parallel()
 	source := newSource(t)
 	lower := newDestination(source)
-	// Each chunk is one table, and so one step.
+	// Each chunk is one table, and so one step, unless a compaction merges them.
+	updateOptions(lower.database, func(options *pebble.Options) { options.DisableAutomaticCompactions = true })
 	for index := range 120 {
 		if source.write(newPut(formatKey(index), []byte("value"))); index%10 == 9 {
 			lower.receive(source.exportChunk(newRange(formatKey(index-9), formatKey(index+1)), 1<<20))
@@ -153,10 +155,8 @@ func TestDigestScanResumesAfterARestart(t *testing.T) {
 	lower.catchUp(source)
 	lower.model = source.model
 	upper := lower.splitAt([]byte(formatKey(100)))
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
 	mutationCount := 0
-	_, err := lower.scanDigestCorrection(ctx, &RecordCheckOptions{StepBytes: 1, RunMutation: func(mutate func() error) error {
+	_, err := lower.scanDigestCorrection(t.Context(), &RecordCheckOptions{StepBytes: 1, RunMutation: func(mutate func() error) error {
 		if mutationCount++; mutationCount > 16 {
 			return context.Canceled
 		}
@@ -165,10 +165,16 @@ func TestDigestScanResumesAfterARestart(t *testing.T) {
 	if requireNoError(t, lower.Flush()); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the scan ended with %v after %d mutations", err, mutationCount)
 	}
-	restarted, remainingCount := lower.cloneAfterPowerLoss(), 0
-	restarted.adjustDigests(upper, 1, func() { remainingCount++ })
-	if restarted.requireContent(lower.model); remainingCount > 8 {
-		t.Fatalf("the scan took %d mutations after the restart, and %d before it", remainingCount, mutationCount)
+	restarted := lower.cloneAfterPowerLoss()
+	// A scan that began again would not count this record, which exists only in the stored sum.
+	requireNoError(t, restarted.UpdateState(func(state *clusterpb.StoreState) error {
+		state.RecordCheck.Checked.KeyCount++
+		return nil
+	}))
+	restarted.adjustDigests(upper, 1, func() {})
+	expected := lower.model.computeSummary()
+	if expected.KeyCount++; !restarted.GetState().Summary.HasSameRecords(expected) {
+		t.Fatalf("the resumed scan gave {%v}, expected {%v}", restarted.GetState().Summary, expected)
 	}
 }
 
