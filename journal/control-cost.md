@@ -31,6 +31,7 @@ The first column includes waiting for the groups' process, which copied its regi
 | --- | --- | --- |
 | Each poll listed every group | A version number; **a digest of the IDs** | A registry is a union that keeps removed groups, and a restored control group would reuse a number. The leader caches each distinct list once, and predicts the digest after an update, so growth causes no fetch. |
 | A new group sent each log the whole registry | **Only the missing groups** | The command already merges, so this needs no cluster version. |
+| Each node that waited for its admission sent its registry twice per second, which the leader kept, and searched every report | **The answer acknowledges the digest; reports are kept by group** | A power loss makes all 3,000 nodes wait. Not measured. |
 | The status and each page read all entries | A tree; **a sorted slice, and maps by group** | An insertion moves 1.6 MB at most. A load inserts in order. |
 | One leader handover per 5 s | A fixed number; **one for each host** | A small cluster behaves as before. In a test, 1,000 groups on 750 hosts need two rounds instead of 500. |
 | A kept copy cost a poll per second during its read-back | **A tenth of the time since its release was due** | A prompt release is still seen within a second. Not measured. |
@@ -39,5 +40,4 @@ The first column includes waiting for the groups' process, which copied its regi
 
 - The queue is scanned in each transaction of a move. With 9,000 moves a start takes 16 ms.
 - The progress of every group that has written is stored once per second, in one write. That is the evidence against old disks. Its cost in a real log was not measured.
-- A node that waits for its admission, and a leader that is not polled, still send the whole registry twice per second. After a power loss of 1,000 groups that is
-  about 75 KB per report. Not measured.
+- A leader that has had no poll for 3 s announces itself with its whole registry, about 75 KB at 1,000 groups. That ends with the first poll.

@@ -185,6 +185,8 @@ type GroupProgress struct {
 	// Only in the answer to GetGroupProgress: the fields of the caller's HeldToken, if the leader holds one.
 	TokenStartId        uint64 `protobuf:"varint,420,opt,name=token_start_id,json=tokenStartId,proto3" json:"token_start_id,omitempty"`
 	TokenSpenderStartId uint64 `protobuf:"varint,421,opt,name=token_spender_start_id,json=tokenSpenderStartId,proto3" json:"token_spender_start_id,omitempty"`
+	// Only in the answer to GetGroupProgress: the request's registry_digest, if the next request may omit those data groups.
+	KnownRegistryDigest uint64 `protobuf:"fixed64,250,opt,name=known_registry_digest,json=knownRegistryDigest,proto3" json:"known_registry_digest,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *GroupProgress) GetTokenSpenderStartId() uint64 {
 	return 0
 }
 
+func (x *GroupProgress) GetKnownRegistryDigest() uint64 {
+	if x != nil {
+		return x.KnownRegistryDigest
+	}
+	return 0
+}
+
 type GetGroupProgressRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -340,11 +349,13 @@ type GetGroupProgressRequest struct {
 	// With highest_operation_id: GroupInventory.latest_origin at the end of the log.
 	LatestOrigin *messagepb.OperationOrigin `protobuf:"bytes,250,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
 	// The caller's replica and start. The call spends any ShutdownToken of an earlier start, or offers that of this one.
-	ReplicaId     uint64 `protobuf:"varint,420,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	StartId       uint64 `protobuf:"varint,421,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
-	OffersToken   bool   `protobuf:"varint,422,opt,name=offers_token,json=offersToken,proto3" json:"offers_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaId   uint64 `protobuf:"varint,420,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	StartId     uint64 `protobuf:"varint,421,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	OffersToken bool   `protobuf:"varint,422,opt,name=offers_token,json=offersToken,proto3" json:"offers_token,omitempty"`
+	// GroupInventory.registry_digest for registry, which lacks its data groups after an answer with this known_registry_digest.
+	RegistryDigest uint64 `protobuf:"fixed64,251,opt,name=registry_digest,json=registryDigest,proto3" json:"registry_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetGroupProgressRequest) Reset() {
@@ -510,6 +521,13 @@ func (x *GetGroupProgressRequest) GetOffersToken() bool {
 	return false
 }
 
+func (x *GetGroupProgressRequest) GetRegistryDigest() uint64 {
+	if x != nil {
+		return x.RegistryDigest
+	}
+	return 0
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
@@ -525,7 +543,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\xdd\x05\n" +
+	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\x92\x06\n" +
 	"\rGroupProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x127\n" +
@@ -539,10 +557,11 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x0eawaited_groups\x18\x10 \x03(\x04R\rawaitedGroups\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0etoken_start_id\x18\xa4\x03 \x01(\x04R\ftokenStartId\x124\n" +
-	"\x16token_spender_start_id\x18\xa5\x03 \x01(\x04R\x13tokenSpenderStartId\x1an\n" +
+	"\x16token_spender_start_id\x18\xa5\x03 \x01(\x04R\x13tokenSpenderStartId\x123\n" +
+	"\x15known_registry_digest\x18\xfa\x01 \x01(\x06R\x13knownRegistryDigest\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xcf\a\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xf9\a\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -565,7 +584,8 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\xa4\x03 \x01(\x04R\treplicaId\x12\x1a\n" +
 	"\bstart_id\x18\xa5\x03 \x01(\x04R\astartId\x12\"\n" +
-	"\foffers_token\x18\xa6\x03 \x01(\bR\voffersToken\x1aC\n" +
+	"\foffers_token\x18\xa6\x03 \x01(\bR\voffersToken\x12(\n" +
+	"\x0fregistry_digest\x18\xfb\x01 \x01(\x06R\x0eregistryDigest\x1aC\n" +
 	"\x15WitnessedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +

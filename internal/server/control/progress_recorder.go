@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
+	"github.com/porchester-graph/bulkmover/internal/server/control/registrycache"
 )
 
 const (
@@ -78,8 +79,8 @@ func (w RecorderServer) GetGroupProgress(
 	if err != nil {
 		return nil, err
 	}
-	current.recorder.RecordAdmissionWaitReport(request)
-	if err := current.addUnknownGroups(request.Registry); err != nil {
+	isRegistryKnown, err := current.recordWaitReport(request)
+	if err != nil {
 		return nil, err
 	}
 	var awaitedIDs []uint64
@@ -88,6 +89,9 @@ func (w RecorderServer) GetGroupProgress(
 	}
 	progress := proto.CloneOf(current.recorder.GetProgress(request.Group))
 	progress.AwaitedGroups, progress.ClusterVersion = awaitedIDs, current.getClusterVersion()
+	if isRegistryKnown && progress.ClusterVersion >= clusterpb.ClusterVersion5 {
+		progress.KnownRegistryDigest = request.RegistryDigest
+	}
 	if target, err := current.getGroup(request.Group); err == nil {
 		progress.Voters = nodelist.ListVoters(current.getGroupRecord(target))
 		if err := current.compareWaitingLogs(target); err != nil {
@@ -95,6 +99,18 @@ func (w RecorderServer) GetGroupProgress(
 		}
 	}
 	return progress, nil
+}
+
+// recordWaitReport keeps request without the data groups of its registry. Its log counts towards the group's report only
+// if the records have those groups, which isRegistryKnown reports.
+func (s *session) recordWaitReport(request *clusterpb.GetGroupProgressRequest) (isRegistryKnown bool, err error) {
+	inventory := &bulkmoverpb.GroupInventory{Registry: request.Registry, RegistryDigest: request.RegistryDigest}
+	err = s.absorbRegistry(inventory)
+	if isRegistryKnown = err == nil && s.registries.Contains(registrycache.GetState(inventory).Key); !isRegistryKnown {
+		request.HighestOperationId = nil
+	}
+	s.recorder.RecordAdmissionWaitReport(request)
+	return isRegistryKnown, err
 }
 
 // GetControlRoute gives a data node the node IDs that its calls to the control group must name.

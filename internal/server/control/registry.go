@@ -21,6 +21,9 @@ import (
 // per second. That matters only if no known group has it in its registry.
 const announcementPeriod = 2 * time.Second
 
+// registryPruneInterval is longer than the time between two polls of a group, or two reports of a waiting node.
+const registryPruneInterval = 5 * time.Second
+
 // appliedRegistry is the state to which an update has led at appliedAt.
 type appliedRegistry struct {
 	state     registrycache.State
@@ -37,25 +40,27 @@ func (g *group) getRegistryState() (state registrycache.State, isKnown bool) {
 	return state, poll.isAnswered && poll.status.Inventory != nil
 }
 
+// absorbRegistry moves the data groups that the registry of inventory lists, if any, to the records and the cache.
+func (s *session) absorbRegistry(inventory *bulkmoverpb.GroupInventory) error {
+	err := s.addUnknownGroups(inventory.GetRegistry())
+	if err == nil {
+		s.registries.Absorb(inventory)
+	}
+	return err
+}
+
 // resolveRegistry returns nil once the records have every group of the registry of inventory, which is from a poll of
 // target, and the cache has their IDs.
 func (s *session) resolveRegistry(ctx context.Context, target *group, inventory *bulkmoverpb.GroupInventory) error {
-	absorbRegistry := func(listed *bulkmoverpb.GroupInventory) error {
-		err := s.addUnknownGroups(listed.GetRegistry())
-		if err == nil {
-			s.registries.Absorb(listed)
-		}
-		return err
-	}
 	fetchRegistry := func() (any, error) {
 		status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true})
 		if err != nil {
 			return nil, err
 		}
-		return nil, absorbRegistry(status.Inventory)
+		return nil, s.absorbRegistry(status.Inventory)
 	}
 	if len(inventory.GetRegistry().GetDataGroups()) > 0 {
-		return absorbRegistry(inventory) // The previous release lists them in each poll.
+		return s.absorbRegistry(inventory) // The previous release lists them in each poll.
 	}
 	key := registrycache.GetState(inventory).Key
 	if s.registries.Contains(key) {
@@ -74,14 +79,11 @@ func (s *session) resolveRegistry(ctx context.Context, target *group, inventory 
 }
 
 func (s *session) runRegistryUpdates() {
-	for notify.Sleep(s.ctx, groupPollInterval) == nil {
-		s.updateRegistries()
-		usedKeys := map[registrycache.Key]bool{}
-		for _, target := range s.listSortedGroups() {
-			state, _ := target.getRegistryState()
-			usedKeys[state.Key] = true
+	for prunedAt := time.Now(); notify.Sleep(s.ctx, groupPollInterval) == nil; {
+		if s.updateRegistries(); time.Since(prunedAt) > registryPruneInterval {
+			s.registries.Prune()
+			prunedAt = time.Now()
 		}
-		s.registries.Prune(usedKeys)
 	}
 }
 

@@ -122,3 +122,24 @@ func TestCopiesOfReplacedControlNodesStartNothingBesideTheirSuccessors(t *testin
 	successors.servers[0].Stop()
 	c.createPartition("later", 1)
 }
+
+func TestWaitingLogCountsOnlyOnceItsRegistryIsKnown(t *testing.T) {
+	c := startRestorableCluster(t)
+	server, digest := RecorderServer{Service: c.waitForSession()}, catalog.HashGroupIDs(slices.Values([]uint64{1, 2}))
+	for index, step := range []struct{ listsGroups, isKnown bool }{{false, false}, {true, true}, {false, true}} {
+		request := &clusterpb.GetGroupProgressRequest{
+			Group: 2, NodeId: 7, FenceReason: "reboot", HighestOperationId: new(uint64),
+			Registry: &bulkmoverpb.GroupRegistry{ControlIncarnation: memoryStore{}.GetIncarnation()}, RegistryDigest: digest,
+		}
+		if step.listsGroups {
+			request.Registry.DataGroups = map[uint64]*bulkmoverpb.GroupRegistry_NodeList{1: {}, 2: {}}
+		}
+		progress, err := server.GetGroupProgress(t.Context(), request)
+		requireNoError(t, err)
+		report := server.Service.session.Load().recorder.ListAdmissionWaitReports(2)[7]
+		if (progress.KnownRegistryDigest == digest) != step.isKnown || (report.HighestOperationId != nil) != step.isKnown ||
+			len(report.Registry.DataGroups) > 0 {
+			t.Fatalf("step %d has the answer {%v} and the report {%v}; expected %+v", index, progress, report, step)
+		}
+	}
+}

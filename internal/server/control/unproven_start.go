@@ -87,11 +87,14 @@ func (s *session) compareWaitingLogs(target *group) error {
 			knownLogCount++
 		}
 	}
+	if knownLogCount <= len(voters)/2 {
+		return nil
+	}
 	s.mutex.RLock()
 	// last_id covers a queued move, so only an inventory shows whether it has run.
 	hasQueuedMove := slices.ContainsFunc(s.listMovesOfGroup(target.id), ownership.IsQueued)
 	s.mutex.RUnlock()
-	if knownLogCount <= len(voters)/2 || hasQueuedMove {
+	if hasQueuedMove {
 		return nil
 	}
 	return s.compareInventory(target, nil, start.UnprovenStartID, true)

@@ -78,10 +78,14 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			summary = r.summarizeLog(summary)
 			request.FenceReason, request.LogEnd, request.LogNodeIds = decision.Reason, summary.end, summary.nodeIDs
 			request.Registry, request.WitnessedIndexes = summary.registry, summary.witnessedIndexes
+			request.RegistryDigest = summary.inventory.GetRegistryDigest()
+			if request.RegistryDigest == evidence.Control.Progress.GetKnownRegistryDigest() {
+				request.Registry = summary.inventory.GetRegistry()
+			}
 			request.MayLackEntries = decision.MayLackEntries
 			// The replica has not started, although nothing shows that its log is old.
-			if isChecked && request.IsLogUnproven && evidence.Metadata.Fence == nil {
-				request.HighestOperationId, request.LatestOrigin = summary.highestOperationID, summary.latestOrigin
+			if isChecked && request.IsLogUnproven && evidence.Metadata.Fence == nil && summary.inventory != nil {
+				request.HighestOperationId, request.LatestOrigin = &summary.inventory.HighestOperationId, summary.inventory.LatestOrigin
 			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)

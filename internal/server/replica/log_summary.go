@@ -10,12 +10,12 @@ import (
 
 // logSummary is what a fenced replica tells the control group about its log. See GetGroupProgressRequest.
 type logSummary struct {
-	end                *clusterpb.LogPosition
-	nodeIDs            []uint64
-	highestOperationID *uint64
-	latestOrigin       *bulkmoverpb.OperationOrigin
-	registry           *bulkmoverpb.GroupRegistry
-	witnessedIndexes   map[uint64]uint64
+	end     *clusterpb.LogPosition
+	nodeIDs []uint64
+	// inventory has the registry without its data groups.
+	inventory        *bulkmoverpb.GroupInventory
+	registry         *bulkmoverpb.GroupRegistry
+	witnessedIndexes map[uint64]uint64
 }
 
 // summarizeLog returns previous if the log has not changed since, and a zero summary if it is empty or unreadable.
@@ -37,11 +37,10 @@ func (r *Replica) summarizeLog(previous logSummary) logSummary {
 		nodeIDs = append(nodeIDs, member.NodeId)
 	}
 	slices.Sort(nodeIDs)
-	inventory := replayed.GetInventory()
 	return logSummary{
 		end: &clusterpb.LogPosition{Index: lastIndex, Term: lastTerm}, nodeIDs: slices.Compact(nodeIDs),
-		highestOperationID: &inventory.HighestOperationId, latestOrigin: inventory.LatestOrigin,
-		registry: replayed.GetRegistry(), witnessedIndexes: replayed.GetWitnessedIndexes(),
+		inventory: replayed.GetInventory(),
+		registry:  replayed.GetRegistry(), witnessedIndexes: replayed.GetWitnessedIndexes(),
 	}
 }
 

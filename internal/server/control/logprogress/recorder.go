@@ -29,8 +29,8 @@ type Recorder struct {
 	progress map[uint64]*clusterpb.GroupProgress
 	// saved is the part of progress that is known to be durable. A record that is in both is the same pointer.
 	saved map[uint64]*clusterpb.GroupProgress
-	// admissionWaitReports has the latest request of each node that is fenced, by node ID.
-	admissionWaitReports map[uint64]AdmissionWaitReport
+	// admissionWaitReports has the latest request of each node that is fenced, by group ID and node ID.
+	admissionWaitReports map[uint64]map[uint64]AdmissionWaitReport
 }
 
 // AdmissionWaitReport is the latest request of a node that waits for its admission.
@@ -41,7 +41,7 @@ type AdmissionWaitReport struct {
 
 // NewRecorder takes the stored records, by group ID.
 func NewRecorder(loaded map[uint64]*clusterpb.GroupProgress) *Recorder {
-	return &Recorder{progress: loaded, saved: maps.Clone(loaded), admissionWaitReports: map[uint64]AdmissionWaitReport{}}
+	return &Recorder{progress: loaded, saved: maps.Clone(loaded), admissionWaitReports: map[uint64]map[uint64]AdmissionWaitReport{}}
 }
 
 // GetProgress returns an empty record for a group that has not reported.
@@ -138,25 +138,25 @@ func ResetProgress(progress *clusterpb.GroupProgress, incarnation, restoreCount 
 func (w *Recorder) RecordAdmissionWaitReport(request *clusterpb.GetGroupProgressRequest) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	delete(w.admissionWaitReports, request.NodeId)
-	if request.FenceReason != "" {
-		w.admissionWaitReports[request.NodeId] = AdmissionWaitReport{request, time.Now()}
+	delete(w.admissionWaitReports[request.Group], request.NodeId)
+	if request.FenceReason == "" {
+		return
 	}
+	if w.admissionWaitReports[request.Group] == nil {
+		w.admissionWaitReports[request.Group] = map[uint64]AdmissionWaitReport{}
+	}
+	w.admissionWaitReports[request.Group][request.NodeId] = AdmissionWaitReport{request, time.Now()}
 }
 
 // ListAdmissionWaitReports returns the recent reports of a group's fenced nodes, by node ID.
 func (w *Recorder) ListAdmissionWaitReports(groupID uint64) map[uint64]AdmissionWaitReport {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	reports := map[uint64]AdmissionWaitReport{}
-	for nodeID, report := range w.admissionWaitReports {
-		if time.Since(report.receivedAt) > MaxAdmissionWaitReportAge {
-			delete(w.admissionWaitReports, nodeID)
-		} else if report.Group == groupID {
-			reports[nodeID] = report
-		}
-	}
-	return reports
+	reports := w.admissionWaitReports[groupID]
+	maps.DeleteFunc(reports, func(_ uint64, report AdmissionWaitReport) bool {
+		return time.Since(report.receivedAt) > MaxAdmissionWaitReportAge
+	})
+	return maps.Clone(reports)
 }
 
 // AddAdmissionWaitReasons returns status, or a copy of it that has the reason of each fenced node.

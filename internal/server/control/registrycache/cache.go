@@ -34,7 +34,7 @@ type Cache struct {
 	mutex sync.Mutex
 	// groupIDs has an immutable, sorted list for each key that is in use.
 	groupIDs map[Key][]uint64
-	// unusedKeys has the keys that the latest Prune found unused.
+	// unusedKeys has the keys that nothing has read or written since the latest Prune.
 	unusedKeys map[Key]bool
 }
 
@@ -42,6 +42,7 @@ func (c *Cache) getGroupIDs(key Key) (ids []uint64, isKnown bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	ids, isKnown = c.groupIDs[key]
+	delete(c.unusedKeys, key)
 	return ids, isKnown || key.Digest == 0
 }
 
@@ -73,19 +74,15 @@ func (c *Cache) Absorb(inventory *messagepb.GroupInventory) {
 	}
 }
 
-// Prune deletes each list that is in usedKeys neither now nor at the previous call. A poll in progress can need a newer one.
-func (c *Cache) Prune(usedKeys map[Key]bool) {
+// Prune deletes each list that has not been used since the previous call. Every poll uses that of its group.
+func (c *Cache) Prune() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	unusedKeys := map[Key]bool{}
+	maps.DeleteFunc(c.groupIDs, func(key Key, _ []uint64) bool { return c.unusedKeys[key] })
+	c.unusedKeys = map[Key]bool{}
 	for key := range c.groupIDs {
-		if !usedKeys[key] && c.unusedKeys[key] {
-			delete(c.groupIDs, key)
-		} else if !usedKeys[key] {
-			unusedKeys[key] = true
-		}
+		c.unusedKeys[key] = true
 	}
-	c.unusedKeys = unusedKeys
 }
 
 // Update is an UpdateRegistry command, and the state that it leads to. Command is immutable.

@@ -43,9 +43,13 @@ func TestListOfThePreviousReleaseIsCachedUntilItIsUnused(t *testing.T) {
 	if _, isNeeded := cache.NewPlanner(newRegistry(1, 2)).PlanUpdate(state); isNeeded || inventory.Registry.DataGroups != nil {
 		t.Errorf("isNeeded is %t for the absorbed inventory {%v}; expected false and no groups", isNeeded, inventory)
 	}
-	for _, step := range []struct{ isUsed, isCached bool }{{false, true}, {true, true}, {false, true}, {false, false}} {
-		if cache.Prune(map[Key]bool{state.Key: step.isUsed}); cache.Contains(state.Key) != step.isCached {
-			t.Fatalf("Contains returns %t after step %+v", !step.isCached, step)
+	for range 2 {
+		if cache.Prune(); !cache.Contains(state.Key) {
+			t.Fatal("Prune has deleted a list that is in use")
 		}
+	}
+	cache.Prune()
+	if cache.Prune(); cache.Contains(state.Key) {
+		t.Error("Prune has kept an unused list")
 	}
 }
