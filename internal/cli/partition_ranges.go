@@ -20,7 +20,7 @@ import (
 )
 
 // A command waits this long for the digests of ranges that were just split. Only a small range has them by then.
-const exactDigestTimeout, exactDigestInterval = time.Second, 25 * time.Millisecond
+const exactDigestTimeout, exactDigestInterval = 500 * time.Millisecond, 25 * time.Millisecond
 
 // boundsView has empty strings for no bound.
 type boundsView struct {
