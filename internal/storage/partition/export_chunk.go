@@ -3,13 +3,13 @@ package partition
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/blocktable"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/pacing"
@@ -37,70 +37,90 @@ func (v *View) ExportChunk(
 		return nil, nil, err
 	}
 	v.store.deferral.renewAt(time.Now())
-	builder := v.store.engine.newTableBuilder()
-	defer builder.discard()
-	recordCount, err := v.copyRecords(builder, chunk.Range, maxBytes, &pacingMeter{ctx: ctx, pacer: pacer})
-	if err != nil {
-		return nil, nil, err
-	}
-	if recordCount == 0 {
-		return chunk, nil, nil
-	}
-	var buffer *move.Buffer
-	if chunk.File, buffer, err = builder.finish(); err != nil {
-		return nil, nil, err
-	}
 	var hasher digest.Hasher
-	err = v.store.engine.scanTable(buffer, buffer.Size(), func(key, value []byte, _ bool) {
-		hasher.HashRecord(key, value).AddTo(chunk.Summary)
+	buffer := &move.Buffer{}
+	// The summary is computed from the finished blocks, so it also covers a fault in their encoding.
+	writer := blocktable.NewWriter(buffer, &v.store.engine.writerOptions, func(dataKey, value []byte) {
+		hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(chunk.Summary)
 	})
-	if err != nil {
-		buffer.Release()
-		return nil, nil, fmt.Errorf("read back chunk [%q, %q): %w", chunk.Range.Start, chunk.Range.End, err)
+	defer writer.Close()
+	copier := &chunkCopier{writer: writer, keyRange: chunk.Range, maxBytes: maxBytes}
+	if err = v.copyRecords(copier, &pacingMeter{ctx: ctx, pacer: pacer}); err == nil && copier.contentBytes > 0 {
+		if err = writer.Finish(); err == nil {
+			chunk.File = buffer.DescribeFile()
+			return chunk, buffer, nil
+		}
 	}
-	return chunk, buffer, nil
+	if buffer.Release(); err != nil {
+		return nil, nil, err
+	}
+	return chunk, nil, nil
 }
 
-// copyRecords writes the records of keyRange to builder. If it stops early, it lowers keyRange.End. It stops at
-// maxBytes, and before a damaged block, so that another replica can export from there on.
-func (v *View) copyRecords(
-	builder *tableBuilder, keyRange *clusterpb.KeyRange, maxBytes int, meter *pacingMeter,
-) (recordCount int, err error) {
+// chunkCopier writes records until the chunk is full, and then lowers keyRange.End.
+type chunkCopier struct {
+	writer   *blocktable.Writer
+	keyRange *clusterpb.KeyRange
+	maxBytes int
 	// sizeBound is an upper bound on the table's size, refreshed only when it reaches maxBytes.
-	sizeBound, logicalBytes := 0, 0
-	copyRecord := func(dataKey, value []byte) (bool, error) {
-		recordBytes := len(dataKey) + len(value)
-		if sizeBound += recordBytes + storemachine.RecordOverheadBytes; sizeBound > maxBytes {
-			sizeBound = int(builder.writer.Raw().EstimatedSize()) + recordBytes + storemachine.RecordOverheadBytes
-		}
-		if logicalBytes += recordBytes; recordCount > 0 &&
-			(sizeBound > maxBytes || logicalBytes/maxCompressionFactor > maxBytes) {
-			keyRange.End = bytes.Clone(decodeDataKey(dataKey))
-			return false, nil
-		}
-		if err := meter.addBytes(len(value)); err != nil {
-			return false, err
-		}
-		recordCount++
-		return true, builder.writer.Set(dataKey, value)
+	sizeBound int
+	// contentBytes is about the size of the keys and values so far.
+	contentBytes int
+}
+
+// reserveBytes reports whether an addition fits into the chunk, and then counts it.
+func (c *chunkCopier) reserveBytes(storedBytes, contentBytes int) bool {
+	if c.sizeBound+storedBytes > c.maxBytes || c.sizeBound == 0 {
+		c.sizeBound = c.writer.EstimateSize()
 	}
+	if c.sizeBound+storedBytes > c.maxBytes || (c.contentBytes+contentBytes)/maxCompressionFactor > c.maxBytes {
+		return false
+	}
+	c.sizeBound, c.contentBytes = c.sizeBound+storedBytes, c.contentBytes+contentBytes
+	return true
+}
+
+func (c *chunkCopier) copyRecord(dataKey, value []byte) (bool, error) {
+	recordBytes := len(dataKey) + len(value)
+	switch {
+	case c.reserveBytes(recordBytes+storemachine.RecordOverheadBytes, recordBytes):
+	case c.contentBytes == 0:
+		c.sizeBound, c.contentBytes = c.maxBytes, recordBytes
+	default:
+		c.keyRange.End = bytes.Clone(decodeDataKey(dataKey))
+		return false, nil
+	}
+	return true, c.writer.AddRecord(dataKey, value)
+}
+
+func (c *chunkCopier) copyBlock(offered *blocktable.Block) (isCopied bool, _ error) {
+	if !c.reserveBytes(offered.GetSizes()) {
+		return false, nil
+	}
+	return true, c.writer.AddBlock(offered)
+}
+
+// copyRecords passes the records of copier.keyRange to copier. It also lowers the end of that range before a damaged
+// block, so that another replica can export from there on.
+func (v *View) copyRecords(copier *chunkCopier, meter *pacingMeter) error {
+	keyRange, visitor := copier.keyRange, blocktable.Visitor{VisitRecord: copier.copyRecord, TakeBlock: copier.copyBlock}
 	for start := keyRange.Start; ; {
 		bounds, tolerance := newDataBounds(start, keyRange.End), &damageTolerance{omittedBlocks: v.obsoleteBlocks}
-		if err := v.scanUncached(bounds, tolerance, meter, copyRecord); err != nil {
-			return 0, err
+		if err := v.scanRecords(bounds, tolerance, meter, visitor); err != nil {
+			return err
 		}
 		end, hasAdvanced := newDataBounds(nil, keyRange.End).UpperBound, tolerance.isBelowLimit(bounds.LowerBound)
 		switch {
 		case tolerance.isBelowLimit(end) || bytes.Equal(tolerance.limit, end):
-			return recordCount, meter.chargeRemainder()
+			return meter.chargeRemainder()
 		case hasAdvanced && (!v.omitsDamage || v.omittedBlockCount >= maxSkippedBlockCount):
 			keyRange.End = bytes.Clone(decodeDataKey(tolerance.limit))
-			return recordCount, meter.chargeRemainder()
+			return meter.chargeRemainder()
 		case hasAdvanced || v.omitsDamage && len(tolerance.failedBlocks) > 0 && v.omittedBlockCount < maxOmittedBlockCount:
 			v.obsoleteBlocks = newBlockSet(v.obsoleteBlocks, tolerance.failedBlocks)
 			start, v.omittedBlockCount = decodeDataKey(tolerance.limit), v.omittedBlockCount+len(tolerance.failedBlocks)
 		default:
-			return 0, v.describeUnreadableKeys(&clusterpb.KeyRange{Start: start, End: keyRange.End}, tolerance.failedBlocks, meter)
+			return v.describeUnreadableKeys(&clusterpb.KeyRange{Start: start, End: keyRange.End}, tolerance.failedBlocks, meter)
 		}
 	}
 }

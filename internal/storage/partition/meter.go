@@ -12,18 +12,47 @@ const pacingStepBytes = 256 << 10
 // yieldStepBytes is the work after which a scan offers its core to the threads that serve requests.
 const yieldStepBytes = 16 << 10
 
+// maxWorkPerReadByte bounds the CPU time per charged byte. Data that compresses better is charged as if it did not.
+const maxWorkPerReadByte = 4
+
 // pacingMeter accumulates small amounts of work and charges them to a pacer in steps.
 type pacingMeter struct {
 	ctx   context.Context
 	pacer pacing.Pacer
 	// unchargedBytes is below pacingStepBytes between calls.
 	unchargedBytes int
+	// unyieldedBytes is the work since the last yield, and prepaidBytes the work for which addRead has been charged.
+	unyieldedBytes, prepaidBytes int
 }
 
+// addBytes takes bytes that were both read and processed.
 func (m *pacingMeter) addBytes(byteCount int) error {
-	if m.unchargedBytes/yieldStepBytes != (m.unchargedBytes+byteCount)/yieldStepBytes {
+	m.yieldIfDue(byteCount)
+	return m.chargeBytes(byteCount)
+}
+
+// addRead takes bytes that are about to be read from a file.
+func (m *pacingMeter) addRead(byteCount int) error {
+	m.prepaidBytes += maxWorkPerReadByte * byteCount
+	return m.chargeBytes(byteCount)
+}
+
+// addWork takes bytes that were decompressed from those of addRead.
+func (m *pacingMeter) addWork(byteCount int) error {
+	m.yieldIfDue(byteCount)
+	paidBytes := min(byteCount, m.prepaidBytes)
+	m.prepaidBytes -= paidBytes
+	return m.chargeBytes((byteCount - paidBytes) / maxWorkPerReadByte)
+}
+
+func (m *pacingMeter) yieldIfDue(byteCount int) {
+	if m.unyieldedBytes += byteCount; m.unyieldedBytes >= yieldStepBytes {
+		m.unyieldedBytes = 0
 		pacing.YieldProcessor()
 	}
+}
+
+func (m *pacingMeter) chargeBytes(byteCount int) error {
 	for m.unchargedBytes += byteCount; m.unchargedBytes >= pacingStepBytes; m.unchargedBytes -= pacingStepBytes {
 		if err := m.pacer.Wait(m.ctx, pacingStepBytes); err != nil {
 			return err

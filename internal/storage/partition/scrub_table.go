@@ -3,12 +3,9 @@ package partition
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
-	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -112,18 +109,6 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 		}
 	}
 	return nil
-}
-
-// hasValidChecksum takes a block with its trailer, which ends with the masked CRC-32C of all the bytes before it.
-// Pebble's block.ValidateChecksum is not used: after a mismatch it searches for a flipped bit, for 0.1 s of CPU time.
-func hasValidChecksum(content []byte) bool {
-	const maskRotation, maskDelta = 17, 0xa282ead8
-	checksumOffset := len(content) - crc32.Size
-	if checksumOffset < 0 {
-		return false
-	}
-	checksum := crc32.Checksum(content[:checksumOffset], crc32.MakeTable(crc32.Castagnoli))
-	return bits.RotateLeft32(checksum, maskRotation)+maskDelta == binary.LittleEndian.Uint32(content[checksumOffset:])
 }
 
 // listBlocks verifies the footer, the properties and the indexes of a table, and returns its other blocks in the

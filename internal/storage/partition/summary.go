@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/blocktable"
 	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
@@ -88,14 +89,14 @@ func (v *View) addFirstRecordsToSummary(
 	var hasher digest.Hasher
 	bounds, endBytes := newDataBounds(keyRange.Start, keyRange.End), summary.LogicalBytes+scanBytes
 	tolerance := &damageTolerance{omittedBlocks: omittedBlocks}
-	err := v.scanUncached(bounds, tolerance, meter, func(dataKey, value []byte) (bool, error) {
+	err := v.scanRecords(bounds, tolerance, meter, blocktable.Visitor{VisitRecord: func(dataKey, value []byte) (bool, error) {
 		if summary.LogicalBytes >= endBytes {
 			end = bytes.Clone(decodeDataKey(dataKey))
 			return false, nil
 		}
 		hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(summary)
-		return true, meter.addBytes(len(value))
-	})
+		return true, nil
+	}})
 	if err == nil && len(tolerance.failedBlocks) > 0 {
 		err = fmt.Errorf("%w: %s cannot be read", ErrRangeDamaged, tolerance.failedBlocks[0].location.path)
 	}

@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/internal/storage/blocktable"
 )
 
 // minTableBytes is above the size of a footer. Pebble refuses a shorter file without reading it.
@@ -107,7 +109,7 @@ func isTableFooter(content []byte) bool {
 
 // checkBlock verifies the checksum of content, which is the block at offset with its trailer.
 func checkBlock(content []byte, offset int64) error {
-	if hasValidChecksum(content) {
+	if blocktable.HasValidChecksum(content) {
 		return nil
 	}
 	return fmt.Errorf("block of %d bytes at offset %d: %w", len(content), offset, errChecksumMismatch)

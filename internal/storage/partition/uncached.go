@@ -45,26 +45,46 @@ func (v *View) scanAdmitted(
 	})
 	var pool sstable.BufferPool
 	pool.Init(scanBufferCount)
-	field := getPrivateField(reflect.ValueOf(v.iterator).Elem(), "newIters")
-	openTable := reflect.ValueOf(field.Interface())
-	field.Set(reflect.MakeFunc(field.Type(), func(arguments []reflect.Value) []reflect.Value {
-		const optionsIndex = 3
-		options := reflect.New(arguments[optionsIndex].Type()).Elem()
-		options.Set(arguments[optionsIndex])
+	iterator, err := v.cloneIterator(bounds, func(open reflect.Value, arguments []reflect.Value) []reflect.Value {
+		options := reflect.New(arguments[tableOptionsIndex].Type()).Elem()
+		options.Set(arguments[tableOptionsIndex])
 		getPrivateField(options, "readEnv").Addr().Interface().(*sstable.ReadEnv).Block.BufferPool = &pool
-		arguments[optionsIndex] = options
-		return tolerance.openTable(v, openTable, arguments)
-	}))
-	// The clone copies the field.
-	iterator, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: bounds})
-	field.Set(openTable)
+		arguments[tableOptionsIndex] = options
+		return tolerance.openTable(v, open, arguments)
+	})
 	if err != nil {
 		return err
 	}
 	tolerance.iterator = iterator
-	err = v.drainIterator(iterator, gate, visit)
+	err = v.store.classifyError(drainIterator(iterator, gate, visit))
 	pool.Release() // Not deferred: it panics unless the iterator is closed.
 	return err
+}
+
+// These are arguments of the private function with which a Pebble iterator opens a table.
+const tableMetadataIndex, tableOptionsIndex = 1, 3
+
+// cloneIterator returns an iterator of the view that calls openTable instead of that function, which is open.
+func (v *View) cloneIterator(
+	bounds *pebble.IterOptions, openTable func(open reflect.Value, arguments []reflect.Value) []reflect.Value,
+) (*pebble.Iterator, error) {
+	field := getPrivateField(reflect.ValueOf(v.iterator).Elem(), "newIters")
+	open := reflect.ValueOf(field.Interface())
+	field.Set(reflect.MakeFunc(field.Type(), func(arguments []reflect.Value) []reflect.Value { return openTable(open, arguments) }))
+	defer field.Set(open)
+	// The clone copies the field.
+	return v.iterator.Clone(pebble.CloneOptions{IterOptions: bounds})
+}
+
+// describeTable takes the argument at tableMetadataIndex.
+func describeTable(metadata reflect.Value) (_ pebble.TableInfo, fileNumber reflect.Value) {
+	return metadata.Interface().(interface{ TableInfo() pebble.TableInfo }).TableInfo(),
+		metadata.Elem().FieldByName("TableBacking").Elem().FieldByName("DiskFileNum")
+}
+
+// getSnapshotNumber returns the lowest sequence number that the view does not see.
+func (v *View) getSnapshotNumber() pebble.SeqNum {
+	return pebble.SeqNum(reflect.ValueOf(v.iterator).Elem().FieldByName("seqNum").Uint())
 }
 
 // getPrivateField returns a settable value for a field of an addressable struct.

@@ -89,8 +89,7 @@ func (t *damageTolerance) absorbError(view *View, table pebble.TableInfo, err er
 		failure, isReadFailure = &tableReadError{location: blockLocation{info.Path, wholeFileOffset}}, true
 	}
 	// The versions of one key can span two blocks. Only the first matters, unless the snapshot is too old to see it.
-	snapshotNumber := reflect.ValueOf(view.iterator).Elem().FieldByName("seqNum").Uint()
-	if !isReadFailure || uint64(table.LargestSeqNum) >= snapshotNumber {
+	if !isReadFailure || table.LargestSeqNum >= view.getSnapshotNumber() {
 		return err
 	}
 	failed := unreadableBlock{
@@ -108,10 +107,7 @@ func (t *damageTolerance) absorbError(view *View, table pebble.TableInfo, err er
 
 // openTable wraps open, the private function with which a Pebble iterator opens a table.
 func (t *damageTolerance) openTable(view *View, open reflect.Value, arguments []reflect.Value) []reflect.Value {
-	const metadataIndex = 1
-	metadata := arguments[metadataIndex]
-	table := metadata.Interface().(interface{ TableInfo() pebble.TableInfo }).TableInfo()
-	fileNumber := metadata.Elem().FieldByName("TableBacking").Elem().FieldByName("DiskFileNum")
+	table, fileNumber := describeTable(arguments[tableMetadataIndex])
 	// Pebble opens the tables of a level until one has a key, so each scan would fail again in every table of a damaged run.
 	isSkipped := !t.isBelowLimit(table.Smallest.UserKey) && view.store.isTableDamaged(fileNumber.Uint())
 	// The zero value of the iterators is an empty table.

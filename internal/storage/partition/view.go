@@ -152,11 +152,11 @@ func (v *View) scanBounds(
 	if err != nil {
 		return err
 	}
-	return v.drainIterator(iterator, gate, visit)
+	return v.store.classifyError(drainIterator(iterator, gate, visit))
 }
 
 // drainIterator visits the keys of iterator as scanBounds does, and closes it.
-func (v *View) drainIterator(
+func drainIterator(
 	iterator *pebble.Iterator, gate keyGate, visit func(storedKey, value []byte) (bool, error),
 ) (err error) {
 	isValid := func(position pebble.IterValidityState) bool { return position == pebble.IterValid && gate.isOpen() }
@@ -171,5 +171,5 @@ func (v *View) drainIterator(
 	if closeErr := iterator.Close(); closeErr != nil {
 		err = errors.Join(err, closeErr)
 	}
-	return v.store.classifyError(err)
+	return err
 }
