@@ -16,7 +16,7 @@ const (
 	// The scale keeps targetSlowFraction of the neighbors' calls slow. priorSampleCount is added to the number of calls.
 	targetSlowFraction, priorSampleCount = 0.006, 4
 	// In a second, the logarithm of the scale rises by at most increaseRate, and falls by at most decreaseRate.
-	increaseRate, decreaseRate = 0.15, 5.0
+	increaseRate, decreaseRate = 0.4, 5.0
 	maxHoldSeconds             = 6
 	// The scale returns to 1 after scaleTimeout without a limited partition.
 	scaleTimeout = time.Second
