@@ -114,6 +114,7 @@ func TestBadInputNamesCauseAndChangesNothing(t *testing.T) {
 
 	delete(before, "load")
 	delete(before, "stored_bytes")
+	delete(before, "ranges") // Its one element repeats the partition's figures, with these two.
 	u.requireFields(u.fetchObject("partition", "show", name), before)
 	for _, listed := range append(u.fetchList("move", "list"), u.fetchList("partition", "list")...) {
 		if listed["partition"] == name || listed["name"] == "absent" {

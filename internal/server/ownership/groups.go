@@ -27,12 +27,12 @@ func (d *decision) reconcileGroups() Actions {
 		}
 		waitingIDs = append(waitingIDs, id)
 	}
+	if actions := d.adoptSplit(survey); actions.HasChanges() {
+		return actions
+	}
 	switch {
 	case d.replayLostSplits(survey):
 	case len(waitingIDs) > 0 && len(d.groupIDs) == 1 && d.AreConfirmed():
-		if actions := d.adoptSplit(survey[waitingIDs[0]]); actions.HasChanges() {
-			return actions
-		}
 		d.recoverFromDirectory(waitingIDs[0], survey[waitingIDs[0]])
 	case len(waitingIDs) > 0 && d.IsOld && len(d.groupIDs) >= len(d.Groups.ListGroupIDs()):
 		d.recoverFromGroups(waitingIDs)

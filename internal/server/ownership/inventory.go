@@ -147,12 +147,15 @@ type ClaimIndex struct {
 	byPartition map[string][]Claim
 	// conflicts has the IDs of the groups with overlapping claims, for each partition that has any.
 	conflicts map[string][]uint64
+	// splitPartitions has each partition with a claim that lacks some keys.
+	splitPartitions map[string]bool
 }
 
 // SetClaims replaces the claims of groupID.
 func (x *ClaimIndex) SetClaims(groupID uint64, claims []Claim) {
 	if x.byGroup == nil {
 		x.byGroup, x.byPartition, x.conflicts = map[uint64][]Claim{}, map[string][]Claim{}, map[string][]uint64{}
+		x.splitPartitions = map[string]bool{}
 	}
 	changed := map[string]bool{}
 	for _, claim := range slices.Concat(x.byGroup[groupID], claims) {
@@ -170,6 +173,9 @@ func (x *ClaimIndex) SetClaims(groupID uint64, claims []Claim) {
 	}
 	for partition := range changed {
 		delete(x.conflicts, partition)
+		if delete(x.splitPartitions, partition); slices.ContainsFunc(x.byPartition[partition], func(claim Claim) bool { return claim.Bounds != nil }) {
+			x.splitPartitions[partition] = true
+		}
 		if len(x.byPartition[partition]) == 0 {
 			delete(x.byPartition, partition)
 		}

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"slices"
 
@@ -64,37 +65,51 @@ func (d *decision) replayLostSplits(survey Survey) (hasReplayed bool) {
 	return hasReplayed
 }
 
-// adoptSplit records a split that the restored group with inventory has, and that a later history of it has rejected. Its
-// upper part would otherwise be quarantined, although the directory assigns those keys to the group.
-func (d *decision) adoptSplit(inventory *Inventory) Actions {
-	for _, claim := range inventory.Claims {
-		key := claim.Bounds.GetStart()
-		if len(key) == 0 || d.Entries[claim.Name] != nil || claim.OperationID > d.LastID {
-			continue
+// findUnrecordedSplit returns the entry for claim if it is the upper part of a split that its group has applied, and that
+// another history of the group or of the records has rejected. The directory assigns those keys to the group, under another name.
+func (r *Records) findUnrecordedSplit(claim Claim) *clusterpb.DirectoryEntry {
+	key, entry := claim.Bounds.GetStart(), r.Entries[claim.Name]
+	if len(key) == 0 || claim.OperationID > r.LastID ||
+		entry != nil && (!IsUnfinishedSplit(entry) || entry.OperationId <= claim.OperationID) {
+		return nil
+	}
+	parent := r.FindRange(claim.Partition, key)
+	if parent.GetGroup() != claim.GroupID || parent.State != clusterpb.DirectoryEntry_STATE_ACTIVE ||
+		claim.OperationID < GetCreationID(parent) || r.OpenMoveIDs[parent.Name] != 0 || r.FindUnfinishedSplit(parent) != entry {
+		return nil
+	}
+	upper := NewSplitEntry(parent, key)
+	upper.OperationId = claim.OperationID
+	return upper
+}
+
+// adoptSplit records one such split of survey.
+func (d *decision) adoptSplit(survey Survey) Actions {
+	for _, groupID := range slices.Sorted(maps.Keys(survey)) {
+		for _, claim := range survey[groupID].Claims {
+			if upper := d.findUnrecordedSplit(claim); upper != nil && d.AreConfirmed() {
+				return Actions{Entries: []*clusterpb.DirectoryEntry{d.NarrowParent(upper), upper}}
+			}
 		}
-		parent := d.FindRange(claim.Partition, key)
-		if parent.GetGroup() != claim.GroupID || parent.State != clusterpb.DirectoryEntry_STATE_ACTIVE ||
-			claim.OperationID < GetCreationID(parent) || d.OpenMoveIDs[parent.Name] != 0 || d.FindUnfinishedSplit(parent) != nil {
-			continue
-		}
-		upper := NewSplitEntry(parent, key)
-		upper.OperationId = claim.OperationID
-		return Actions{Entries: []*clusterpb.DirectoryEntry{d.NarrowParent(upper), upper}}
 	}
 	return Actions{}
 }
 
-// ListGroupsToCompare returns, in order, the IDs of the groups that have a claim which overlaps another, or which lacks a
-// split of records.
+// ListGroupsToCompare returns, in order, the IDs of the groups that have a claim which overlaps another, or that differ
+// from records in a split.
 func (x *ClaimIndex) ListGroupsToCompare(records *Records) []uint64 {
 	ids := x.ListConflictingGroups()
-	for partition := range records.Ranges {
-		for _, claim := range x.byPartition[partition] {
-			if records.findLostSplit(claim) != nil {
-				ids = append(ids, claim.GroupID)
+	addGroups := func(partitions iter.Seq[string], differs func(Claim) bool) {
+		for partition := range partitions {
+			for _, claim := range x.byPartition[partition] {
+				if differs(claim) {
+					ids = append(ids, claim.GroupID)
+				}
 			}
 		}
 	}
+	addGroups(maps.Keys(records.Ranges), func(claim Claim) bool { return records.findLostSplit(claim) != nil })
+	addGroups(maps.Keys(x.splitPartitions), func(claim Claim) bool { return records.findUnrecordedSplit(claim) != nil && !records.IsOld })
 	slices.Sort(ids)
 	return slices.Compact(ids)
 }
