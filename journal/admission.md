@@ -19,12 +19,15 @@ One order of reads remains, in `collectEvidence`: the catalog, then the peers, t
 
 A seed has three or five voters, with or without a control group, and 20 faults: kills, clean stops, reboots, power losses, isolation, lost calls, empty disks,
 file copies, block-level images and acceptances. No index may be committed again with another write, unless an operator has accepted a restore since.
-A run ends early, in about 7% of the seeds, if an image replaces the last copy of a write, which nothing can detect, or if an acceptance does not complete. 3,000 seeds take 4 s on one core.
+A run ends early, in about 7% of the seeds, if an image replaces the voters' last copy of a write, which nothing can detect, or if an acceptance does not complete. 3,000 seeds take 4 s on one core.
 
 - The first generator passed 60,000 seeds, but in three minutes found no loss for three of six removed rules. Concentrating faults on one node, and changing the isolated node between a stop and a start,
   found five of the six within 18,000 seeds. That is too slow for CI, so five rules now have scripts that must lose a write without them.
 - Seed 47908 lost a write after an acceptance. The model's operator had gone on before the control group had recorded the new leader, which the real command waits for.
   Until then an acceptance covers any disk that starts. I corrected the model, and the manual states that window.
+- Seed 160752, the only failure among 200,000, restored both voters from images that were taken while the third node was a learner, and the control group had no later record. The third node, by then a voter,
+  had the write and was cut off. That is a rollback of every voter, but the manual's assumption did not name it; it does now, and so does the model. Waiting for learners too would
+  catch this case, but not a replaced member, and a dead learner would then stop its group after a power loss.
 
 The model lacks damaged logs, the formation of a group, moves and a restored control group beside a data group. Package `ownership` and the tests with processes cover those.
 
@@ -33,5 +36,5 @@ The model lacks damaged logs, the formation of a group, moves and a restored con
 `accept-restore --all` calls the existing method for all groups at once, because a restore completes only after the other groups have reported. It skips a group that waits only
 for another one, since accepting that would abort its cutovers for nothing. It needs two statuses a second apart, so that it takes no election for a wait.
 
-After a power loss without one node of each group, with two running moves and a queued one, the command took 10.9 s for 21 groups on four cores (one run).
+After a power loss without one node of each group, with two running moves and a queued one, the command took 10.9 s for 21 groups on four cores (one run). 81 groups did not start on those cores.
 A dry run cannot see the data groups while the control group waits, because a client may not call their peer services.
