@@ -66,7 +66,9 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 	_ = notify.RunPeriodically(ctx, controlCallInterval, func() error {
 		decision, evidence := r.decision.Load(), r.peers.getEvidence()
 		isChecked := admission.IsStartChecked(evidence.Metadata)
-		if r.config.GetGroupProgress == nil || isChecked && !decision.IsReported {
+		// A new log needs no check, but hasFirstHistory needs one answer.
+		lacksAnswer := evidence.Control.Progress == nil && r.IsRunning()
+		if r.config.GetGroupProgress == nil || isChecked && !decision.IsReported && !lacksAnswer {
 			return nil
 		}
 		request := &clusterpb.GetGroupProgressRequest{
