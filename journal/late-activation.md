@@ -36,3 +36,12 @@ reverts the quarantine just before it. The guarantees assume that there is none.
 
 At version 4 a recovery also deleted a prepared incoming copy that the directory did not assign, which was the only copy in 4 of 10,000 seeds. It now revokes that copy. The garbage
 collection still frees it if a later move has completed, as the previous release did; in 1 of 10,000 seeds other restores have destroyed every later copy by then.
+
+## A restored source proves nothing
+
+The simulation with splits moves more names at once, and 2 of its 100,000 seeds had two owners without a split in their cause:
+
+- A source was restored as frozen, from before its commit, and its mover unfroze. The control group took that ended attempt for proof that there was no commit, and let the source serve. The old `Activate` then arrived.
+- A source was restored with a commit that had since been reverted. It confirmed that commit to a restored destination, and its recovery then reverted it again.
+
+Until its recovery has decided about a move, a source now logs no `Unfreeze` for it, and marks its answers so that they confirm no commit. The cost is that such a move aborts where it could have continued or completed.

@@ -54,9 +54,9 @@ The ownership simulation follows four keys through splits, moves, drops and rest
 | Two overlapping claims in one group were never compared | A round of one group resolves conflicts too |
 | An unfinished split applied to a restored parent, so its upper part was wider than its entry | The replay also covers the claims of unfinished splits |
 | A quarantine of the lower part could arrive after a second restore, when that store was whole again | It names the group's history |
-| A group applied a split without an answer, was rebuilt, rejected the repetition, and was restored from disks that have the split | The directory adopts that split |
+| A group applied a split without an answer, was rebuilt, rejected the repetition, and was restored from disks that have the split | The directory adopts that split, also from a serving group |
 
 Three more rules compared names, and were found by reading. Old records overlooked the move of an upper part between its commit and its activation. A kept copy could be released
 while it was the only copy of an upper part. A split's new epoch made a stale read look like the loss of a kept copy. Only the first has a test that fails without its fix.
 
-One of the 17 has no split in its cause: after an undetected rollback and two restores, the collection of incoming copies deleted a last copy.
+Longer runs also found [two late activations](late-activation.md#a-restored-source-proves-nothing). One of the 17 has no split in its cause: after an undetected rollback and two restores, the collection of incoming copies deleted a last copy.

@@ -1258,8 +1258,10 @@ type GetOutgoingMoveResponse struct {
 	AppliedIndex uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Whether a majority of the voters of the move's destination has answered a call from this replica.
 	ReachesMajority bool `protobuf:"varint,4,opt,name=reaches_majority,json=reachesMajority,proto3" json:"reaches_majority,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The group is in a forced recovery, or the move's partition is suspended. move can then have a decision that was reverted.
+	IsInRecovery  bool `protobuf:"varint,340,opt,name=is_in_recovery,json=isInRecovery,proto3" json:"is_in_recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOutgoingMoveResponse) Reset() {
@@ -1316,6 +1318,13 @@ func (x *GetOutgoingMoveResponse) GetAppliedIndex() uint64 {
 func (x *GetOutgoingMoveResponse) GetReachesMajority() bool {
 	if x != nil {
 		return x.ReachesMajority
+	}
+	return false
+}
+
+func (x *GetOutgoingMoveResponse) GetIsInRecovery() bool {
+	if x != nil {
+		return x.IsInRecovery
 	}
 	return false
 }
@@ -2929,12 +2938,13 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12%\n" +
 	"\x0erequire_leader\x18\x02 \x01(\bR\rrequireLeader\x12-\n" +
 	"\x12probes_destination\x18\x03 \x01(\bR\x11probesDestination\x12\x18\n" +
-	"\await_ms\x18\xaa\x01 \x01(\x04R\x06waitMs\"\xd9\x01\n" +
+	"\await_ms\x18\xaa\x01 \x01(\x04R\x06waitMs\"\x80\x02\n" +
 	"\x17GetOutgoingMoveResponse\x126\n" +
 	"\x04move\x18\x01 \x01(\v2\".bulkmover.cluster.v1.OutgoingMoveR\x04move\x126\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1a.bulkmover.v1.MoveProgressR\bprogress\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12)\n" +
-	"\x10reaches_majority\x18\x04 \x01(\bR\x0freachesMajority\"E\n" +
+	"\x10reaches_majority\x18\x04 \x01(\bR\x0freachesMajority\x12%\n" +
+	"\x0eis_in_recovery\x18\xd4\x02 \x01(\bR\fisInRecovery\"E\n" +
 	"\x12VerifyStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x01\n" +

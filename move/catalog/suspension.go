@@ -25,6 +25,12 @@ func (c *Catalog) checkNotSuspended(name string) error {
 	return nil
 }
 
+// IsMoveSuspended reports whether the partition of outgoing move id is suspended.
+func (c *Catalog) IsMoveSuspended(id uint64) bool {
+	move := c.state.Moves[id]
+	return move != nil && slices.Contains(c.state.SuspendedPartitions, move.Spec.Partition)
+}
+
 // getMovedPartition returns the partition of a command for which IsMoveCommand holds, or "" if its move is unknown.
 func (c *Catalog) getMovedPartition(command *clusterpb.Command) string {
 	outgoingID := cmp.Or(command.GetFreeze().GetMoveId(), command.GetCommitMove().GetMoveId(),

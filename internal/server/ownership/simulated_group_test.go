@@ -62,6 +62,10 @@ type simulatedGroup struct {
 func (g *simulatedGroup) hasLeader() bool    { return !g.isDown && !g.needsAcceptance }
 func (g *simulatedGroup) isRecovering() bool { return g.catalog.GetRestoreCount() < g.acceptedCount }
 
+func (g *simulatedGroup) isMoveInRecovery(id uint64) bool {
+	return g.isRecovering() || g.catalog.IsMoveSuspended(id)
+}
+
 func (g *simulatedGroup) updateServedStores() {
 	clear(g.servedStores)
 	g.ownedStoreIDs, g.quarantinedStoreIDs = nil, nil
@@ -142,6 +146,7 @@ func (s *simulation) deliverLateMessage() {
 func (s *simulation) deliverMessage(sent message) error {
 	g, command := s.groups[sent.groupID], sent.command
 	if !g.hasLeader() || g.isRecovering() && catalog.IsMoveCommand(command) ||
+		command.GetUnfreeze() != nil && g.isMoveInRecovery(command.GetUnfreeze().MoveId) ||
 		(History{g.incarnation, g.acceptedCount}).Supersedes(sent.expectedHistory) {
 		return errUnanswered
 	}
@@ -182,7 +187,8 @@ func (s *simulation) checkActivation(g *simulatedGroup, activate *clusterpb.Acti
 		return nil
 	}
 	address, err := g.catalog.GetActivationSource(activate)
-	if source := s.groups[address.GetId()]; source != nil && (!source.hasLeader() || !catalog.IsCommittedAs(source.catalog.GetMove(activate.MoveId), activate)) {
+	if source := s.groups[address.GetId()]; source != nil && (!source.hasLeader() || source.isMoveInRecovery(activate.MoveId) ||
+		!catalog.IsCommittedAs(source.catalog.GetMove(activate.MoveId), activate)) {
 		return errUnanswered
 	}
 	return err

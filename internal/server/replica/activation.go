@@ -27,6 +27,25 @@ func (r *Replica) hasFirstHistory() bool {
 	return len(progress.SupersededIncarnations) == 0 && (progress.Incarnation == 0 || progress.Incarnation == r.getIncarnation())
 }
 
+// IsMoveInRecovery reports whether a forced recovery has yet to decide about outgoing move id. Its record can be from
+// before a commit, or from before the reversal of one, so it proves neither.
+func (r *Replica) IsMoveInRecovery(id uint64) (isInRecovery bool) {
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		isInRecovery = r.isInForcedRecovery(current) || current.IsMoveSuspended(id)
+	})
+	return isInRecovery
+}
+
+// checkUnfreeze keeps a restored source from ending an attempt that its lost history can have committed. The control group
+// takes an ended attempt for proof that there was no commit.
+func (r *Replica) checkUnfreeze(unfreeze *clusterpb.Unfreeze) error {
+	if r.IsMoveInRecovery(unfreeze.GetMoveId()) {
+		return bulkmoverpb.NewUnavailable("group %d was restored during the cutover of move %d, which waits for its destination",
+			r.config.Group, unfreeze.GetMoveId())
+	}
+	return nil
+}
+
 // checkActivation returns a refusal if activate can deliver a commit that its source has lost.
 func (r *Replica) checkActivation(ctx context.Context, activate *clusterpb.Activate) error {
 	if r.hasFirstHistory() {
@@ -57,7 +76,7 @@ func (r *Replica) confirmCommit(ctx context.Context, source *clusterpb.GroupAddr
 		go func() {
 			response, _ := r.callPeer(ctx, transfer.Call{Address: address, Request: &clusterpb.GetOutgoingMoveRequest{MoveId: activate.MoveId}})
 			outgoing, _ := response.(*clusterpb.GetOutgoingMoveResponse)
-			confirmations <- catalog.IsCommittedAs(outgoing.GetMove(), activate)
+			confirmations <- catalog.IsCommittedAs(outgoing.GetMove(), activate) && !outgoing.IsInRecovery
 		}()
 	}
 	for range addresses {

@@ -45,3 +45,35 @@ func TestOnlyAGroupWithItsFirstHistoryTrustsAnActivation(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredSourceEndsNoCutoverAttempt(t *testing.T) {
+	r, _ := newTestReplica(t, newVoters(3))
+	s := newSteppedLoop(t, r)
+	s.applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
+		CreatePartition: &clusterpb.CreatePartition{Partition: "moving", Id: 100},
+	}}, 2, 2)
+	s.applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_PutMove{
+		PutMove: &clusterpb.MoveSpec{Id: 101, Partition: "moving", Destination: &clusterpb.GroupAddress{Id: 7}},
+	}}, 2, 2)
+	r.leadership.Store(&Leadership{NodeID: 1, Term: 2, IsLeader: true})
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireRefusal := func(state string, isRefused bool) {
+		t.Helper()
+		_, err := r.Propose(canceled, &clusterpb.Command{Kind: &clusterpb.Command_Unfreeze{Unfreeze: &clusterpb.Unfreeze{MoveId: 101}}})
+		if err == nil || strings.Contains(err.Error(), "was restored during the cutover") != isRefused {
+			t.Errorf("%s: Propose has returned %v; expected a refusal: %t", state, err, isRefused)
+		}
+	}
+	applyOwnership := func(suspendedNames ...string) {
+		s.applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_ApplyDirectoryOwnership{
+			ApplyDirectoryOwnership: &clusterpb.ApplyDirectoryOwnership{RestoreCount: 1, SuspendedPartitions: suspendedNames},
+		}}, 2, 2)
+	}
+	r.peers.restoreCount = 1
+	requireRefusal("in the recovery", true)
+	applyOwnership("moving")
+	requireRefusal("suspended", true)
+	applyOwnership()
+	requireRefusal("recovered", false)
+}

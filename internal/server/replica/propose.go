@@ -126,6 +126,10 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 		if err := r.checkActivation(ctx, kind.Activate); err != nil {
 			return move.Result{}, err
 		}
+	case *clusterpb.Command_Unfreeze:
+		if err := r.checkUnfreeze(kind.Unfreeze); err != nil {
+			return move.Result{}, err
+		}
 	case *clusterpb.Command_CreatePartition:
 		kind.CreatePartition.MaxStoreCount = uint64(r.config.Resources.StoreCount)
 		kind.CreatePartition.WritePosition = storemachine.NewWritePosition(kind.CreatePartition.Id)

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"context"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
+
+// GetOutgoingMove adds is_in_recovery. It reads that first, because the end of a recovery can revert the move's commit.
+func (s peerServer) GetOutgoingMove(
+	ctx context.Context, request *clusterpb.GetOutgoingMoveRequest,
+) (*clusterpb.GetOutgoingMoveResponse, error) {
+	isInRecovery := s.replica.IsMoveInRecovery(request.MoveId)
+	response, err := s.Server.GetOutgoingMove(ctx, request)
+	if err == nil {
+		response.IsInRecovery = isInRecovery
+	}
+	return response, err
+}
