@@ -53,6 +53,13 @@ func TestBacklogOfOnePartitionDoesNotStopAnother(t *testing.T) {
 			return false
 		}
 	})
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	stream.latency = time.Minute
+	if interval := stream.getSendIntervalLocked(); interval != busyInterval && time.Since(stream.neighborSentAt) < neighborTimeout ||
+		stream.neighborSentAt.IsZero() {
+		t.Errorf("the other partition's next call could wait %v for a message; expected %v", interval, busyInterval)
+	}
 }
 
 func TestCallsOverTheWindowWaitOrAreRefusedAndReleaseTheirMemory(t *testing.T) {

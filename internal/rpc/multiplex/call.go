@@ -19,8 +19,8 @@ type Call struct {
 	message  bulkmoverpb.CallBatch_Call
 	deadline time.Time // zero if there is none
 	// partitionCalls counts the call until Wait returns. isLight is true if it was under maxLightCalls at the start.
-	partitionCalls *atomic.Int32
-	isLight        bool
+	partitionCalls      *atomic.Int32
+	isLight, isNeighbor bool
 
 	// The stream's mutex guards the rest. done is closed once result or err is set.
 	isSent bool
@@ -28,6 +28,12 @@ type Call struct {
 	done   chan struct{}
 	result *bulkmoverpb.ResultBatch_Result
 	err    error
+}
+
+func (c *Call) leavePartitionCount() {
+	if c.partitionCalls.Add(-1) == maxLightCalls {
+		c.stream.heavyPartitionCount.Add(-1)
+	}
 }
 
 // WaitForAnswer reports whether the node sent a response or a status within timeout and before ctx ended.
@@ -61,7 +67,7 @@ func (c *Call) HasEnded() bool {
 // Wait ends the call with its result, or when ctx ends. After ErrRequiresUnary the call had no effect.
 // Any other error is a status, which has a Refusal detail only if the node refused this call.
 func (c *Call) Wait(ctx context.Context, response proto.Message) error {
-	defer c.partitionCalls.Add(-1)
+	defer c.leavePartitionCount()
 	select {
 	case <-c.done:
 	case <-ctx.Done():

@@ -43,6 +43,9 @@ const (
 	messagesPerLatency               = 8
 	minSlowInterval, maxSlowInterval = 500 * time.Microsecond, 3 * time.Millisecond
 	latencyAverageMessages           = 16
+	// Another partition's calls would wait out that interval too. It is not used for neighborTimeout after a call whose
+	// partition had at most maxNeighborCalls, while another had more than maxLightCalls.
+	neighborTimeout, maxNeighborCalls = time.Second, maxLightCalls / 4
 )
 
 // ErrQueueFull means that a call was not sent, because the node does not receive calls as fast as they are made.
@@ -95,9 +98,13 @@ func (c *Client) Start(ctx context.Context, method Method, request proto.Message
 	}, done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
 	call.partitionCalls = &stream.partitionCalls[crc32.ChecksumIEEE(findPartition(encoded))%partitionCounterCount]
-	call.isLight = call.partitionCalls.Add(1) <= maxLightCalls
+	callCount := call.partitionCalls.Add(1)
+	if callCount == maxLightCalls+1 {
+		stream.heavyPartitionCount.Add(1)
+	}
+	call.isLight, call.isNeighbor = callCount <= maxLightCalls, callCount <= maxNeighborCalls && stream.heavyPartitionCount.Load() > 0
 	if err := stream.enqueueCall(call); err != nil {
-		call.partitionCalls.Add(-1)
+		call.leavePartitionCount()
 		return nil, err
 	}
 	return call, nil
@@ -160,6 +167,8 @@ type clientStream struct {
 	queuedBytes atomic.Int64
 	// partitionCalls counts the calls between Start and Wait, by a hash of their partition.
 	partitionCalls [partitionCounterCount]atomic.Int32
+	// heavyPartitionCount is the number of those counts that are over maxLightCalls.
+	heavyPartitionCount atomic.Int32
 	// timers holds the *time.Timer values of WaitForAnswer. A global pool would share them between synctest bubbles.
 	timers sync.Pool
 
@@ -171,6 +180,8 @@ type clientStream struct {
 	sentCount int
 	// latency is a moving average over the first call of each message received.
 	latency time.Duration
+	// neighborSentAt is when the latest call with isNeighbor was sent.
+	neighborSentAt time.Time
 	// The unsent queues can include calls that have ended, which are never sent. Writes have their own, with up to
 	// half of each message. The caller limits how many are in progress, so they would get almost no throughput if they
 	// waited behind an overloaded node's backlog of reads.
@@ -271,7 +282,7 @@ func (s *clientStream) getSendIntervalLocked() time.Duration {
 	// A message with more than one group of calls saves little more.
 	interval := s.latency / time.Duration(max(messagesPerLatency, s.sentCount/maxGroupCalls))
 	switch {
-	case s.sentCount >= messagesPerLatency && interval >= minSlowInterval:
+	case s.sentCount >= messagesPerLatency && interval >= minSlowInterval && time.Since(s.neighborSentAt) > neighborTimeout:
 		return min(interval, maxSlowInterval)
 	case s.sentCount >= busySentCalls:
 		return busyInterval
@@ -308,6 +319,9 @@ func (s *clientStream) markSentLocked(calls []*Call) *bulkmoverpb.CallBatch {
 			continue
 		}
 		call.isSent, call.sentAt, batch.Calls = true, now, append(batch.Calls, &call.message)
+		if call.isNeighbor {
+			s.neighborSentAt = now
+		}
 		isUnlimited = isUnlimited || call.deadline.IsZero()
 		if call.deadline.After(latestDeadline) {
 			latestDeadline = call.deadline
