@@ -2,6 +2,7 @@ package location
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 )
 
 const copyBlockBytes = 256 << 10
@@ -32,9 +34,10 @@ func (d *directory) getPath(name string) string {
 
 func (d *directory) PutObject(ctx context.Context, name string, content io.ReaderAt, sizeBytes int64) error {
 	path := d.getPath(name)
-	file, err := d.createPartialFile(path)
+	partialPath := path + "." + rand.Text() + ".partial"
+	file, err := d.createFile(partialPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		file, err = d.createPartialFile(path) // DeleteObject has removed the empty parent.
+		file, err = d.createFile(partialPath) // DeleteObject has removed the empty parent.
 	}
 	if err != nil {
 		return err
@@ -43,27 +46,31 @@ func (d *directory) PutObject(ctx context.Context, name string, content io.Reade
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = os.Rename(partialPath, path)
 	}
 	if err != nil {
-		_ = os.Remove(file.Name())
+		_ = os.Remove(partialPath)
 		return err
 	}
 	return d.syncParent(path)
 }
 
-func (d *directory) createPartialFile(path string) (*os.File, error) {
-	parent := filepath.Dir(path)
-	var err error
-	if d.isDurable {
-		err = durablefs.CreateDirectory(vfs.Default, parent)
-	} else {
-		err = os.MkdirAll(parent, 0o700)
+func (d *directory) createFile(path string) (vfs.File, error) {
+	if !d.isDurable {
+		if err := os.MkdirAll(filepath.Dir(path), filesystem.PrivateDirectoryMode); err != nil {
+			return nil, err
+		}
+		return vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	}
+	if err := durablefs.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	file, err := durablefs.NewSystemFS().Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	return os.CreateTemp(parent, filepath.Base(path)+".*.partial")
+	// The sync of a whole file would stall the log of a node on the same disk.
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: copyBlockBytes}), nil
 }
 
 func (d *directory) syncParent(path string) error {
