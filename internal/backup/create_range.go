@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -49,12 +50,15 @@ type rangeBackup struct {
 	fail context.CancelCauseFunc
 	// storedFiles has the checksum of each file that is in the location.
 	storedFiles sync.Map
+	// limitedDownload admits one download at a time under a rate limit, which the node applies to each.
+	limitedDownload *semaphore.Weighted
 }
 
 func (c *creation) newRangeBackup(described *bulkmoverpb.Partition) *rangeBackup {
 	group := c.getGroupAddress(described.Group)
 	return &rangeBackup{
 		creation: c, name: described.Name, group: group, leader: clustergrpc.NewBackupClient(c.pool.NewGroupCaller(group.ListAddresses())),
+		limitedDownload: semaphore.NewWeighted(1),
 	}
 }
 
@@ -110,7 +114,7 @@ func (b *rangeBackup) copyFiles(ctx context.Context, minIndex uint64) (*clusterp
 	calls := transfer.NewCalls(time.Now())
 	copying := newRangeCopy(calls, b.name, b.backedUp, repository.GetCoverage(b.backedUp))
 	copying.members, copying.minIndex = b.group.ListAddresses(), minIndex
-	copying.limitRate(b.options.MaxBytesPerSecond)
+	copying.session.MaxBytesPerSecond = b.options.MaxBytesPerSecond
 	copying.onAccept = func(item *transfer.Item) { b.recordItem(item, copying.state.Move) }
 	// A first batch need not wait.
 	if copying.isCovered() {
@@ -195,6 +199,10 @@ func (b *rangeBackup) downloadFile(ctx context.Context, request *clusterpb.Stage
 		StoreId: request.StoreId, File: request.File, Priority: request.Priority, MinBytesPerSecond: request.MinBytesPerSecond,
 	}
 	if request.MaxBytesPerSecond > 0 {
+		if err := b.limitedDownload.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer b.limitedDownload.Release(1)
 		read.MaxBytesPerSecond = uint64(float64(request.MaxBytesPerSecond)*float64(file.Size)/float64(max(request.LogicalBytes, 1))) + 1
 	}
 	stream, err := node.ReadFile(ctx, read)

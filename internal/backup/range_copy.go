@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -20,8 +19,6 @@ const (
 	copyChangesInterval, finalChangesInterval = 30 * time.Second, 100 * time.Millisecond
 	// maxBufferedChunks bounds the memory of the process, which holds each file until it is stored.
 	maxBufferedChunks, minBufferedChunks = 8, 2
-	// A limited backup has one more file in flight for each limitedStreamBytesPerSecond.
-	limitedStreamBytesPerSecond = 64 << 20
 )
 
 // receiverAddress stands for the location in a transfer.Session. No node has it.
@@ -43,8 +40,6 @@ type rangeCopy struct {
 	// carries write results.
 	state         *clusterpb.StoreState
 	lastChangesAt time.Time
-	// maxItemCount is 0 unless the operator has limited the rate.
-	maxItemCount int
 	// onAccept is called for each chunk or change batch that has become part of the backup, after state has changed.
 	onAccept func(*transfer.Item)
 
@@ -67,12 +62,19 @@ func newRangeCopy(calls *transfer.Calls, name string, backedUp *clusterpb.Backup
 	}
 }
 
-// limitRate divides bytesPerSecond among the files in flight.
-func (c *rangeCopy) limitRate(bytesPerSecond uint64) {
-	if bytesPerSecond > 0 {
-		c.maxItemCount = int(min(1+bytesPerSecond/limitedStreamBytesPerSecond, maxBufferedChunks))
-		c.session.MaxBytesPerSecond = max(bytesPerSecond/uint64(c.maxItemCount), 1)
+// hasRoom reports whether the operator's rate limit lets another export start. The exports run at most a second ahead
+// of the downloads, because an exporter soon frees a file that nobody reads.
+func (c *rangeCopy) hasRoom() bool {
+	var pendingBytes uint64
+	for _, item := range c.session.Items {
+		if item.Phase == transfer.Exporting {
+			pendingBytes += transfer.ChunkBytes
+		} else if item.Phase == transfer.Staging && len(item.Transfer.ListStagedFiles()) > 0 {
+			pendingBytes += item.GetLogicalBytes()
+		}
 	}
+	arrivedBytes := c.session.GetArrivedBytes(receiverAddress, nil) + c.session.GetArrivedChangeBytes(receiverAddress, 0)
+	return c.session.MaxBytesPerSecond == 0 || pendingBytes-min(pendingBytes, arrivedBytes) < c.session.MaxBytesPerSecond
 }
 
 func (c *rangeCopy) isCovered() bool { return keyrange.Contains(c.state.Coverage, c.bounds) }
@@ -103,12 +105,11 @@ func (c *rangeCopy) step(maxChunkCount int, maxChunkBytes uint64) (isDone bool) 
 	if c.hasLostChanges = len(exporters) > 0 && c.session.AreAllBelowFloor(exporters); c.hasLostChanges {
 		return true
 	}
-	hasRoom := func() bool { return len(c.session.Items) < cmp.Or(c.maxItemCount, math.MaxInt) }
 	isDue := c.session.HasChangeBacklog() || len(c.session.ListChanges()) == 0 && c.calls.Now.Sub(c.lastChangesAt) >= interval
-	if isDue && hasRoom() && c.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
+	if isDue && c.hasRoom() && c.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
 		c.lastChangesAt = c.calls.Now
 	}
-	for hasRoom() && c.session.CountChunks() < maxChunkCount && c.session.StartChunk(keyrange.Set{c.bounds}, maxChunkBytes) != nil {
+	for c.hasRoom() && c.session.CountChunks() < maxChunkCount && c.session.StartChunk(keyrange.Set{c.bounds}, maxChunkBytes) != nil {
 	}
 	return false
 }

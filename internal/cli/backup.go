@@ -112,6 +112,8 @@ func newBackupListCommand() *cobra.Command {
 		views, err := listBackups(in, source, getSelection(), func(*repository.Manifest) error { return nil })
 		if err != nil {
 			return err
+		} else if len(views) == 0 {
+			fmt.Fprintln(in.stderr, getSelection().NewNotFoundError(source))
 		}
 		return cmp.Or(in.printResult(views, func(table *textTable) { addBackupRows(table, views) }), findBackupError(views))
 	})

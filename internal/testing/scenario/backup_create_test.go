@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/backup"
@@ -176,4 +177,21 @@ func TestInterruptedBackupResumes(t *testing.T) {
 		t.Fatalf("the resumed backup wrote %d of %d bytes", result.WrittenBytes, fullBytes)
 	}
 	target.checkRestore(result.Manifest, "restored", destinationGroup, records)
+}
+
+func TestBackupAndRestoreObeyRateLimit(t *testing.T) {
+	c := startCluster(t)
+	records, target := c.newRecordSet("p", sourceGroup), c.newBackupTarget()
+	records.putRandomRecords(0, smallKeyCount, 1)
+	const limitedDuration = 2 * time.Second
+	maxRate, startedAt := c.getPartition("p").LogicalBytes/uint64(limitedDuration.Seconds()), time.Now()
+	result, err := target.backups.Create(c.newContext(), "p", target, backup.CreateOptions{MaxBytesPerSecond: maxRate})
+	c.requireNoError(err)
+	createdAt := time.Now()
+	_, err = target.backups.Restore(c.newContext(), target, result.Manifest,
+		backup.RestoreOptions{Name: "restored", Group: destinationGroup, MaxBytesPerSecond: maxRate})
+	c.requireNoError(err)
+	if createDuration, restoreDuration := createdAt.Sub(startedAt), time.Since(createdAt); min(createDuration, restoreDuration) < limitedDuration*3/4 {
+		t.Fatalf("the backup took %v and the restore %v; expected about %v for each", createDuration, restoreDuration, limitedDuration)
+	}
 }
