@@ -25,6 +25,13 @@ Both processes shared four cores of a busy machine. Each column is one run with 
 
 The first column includes waiting for the groups' process, which copied its registry for each poll. What remains is mostly gRPC, for about 2,000 calls per second.
 
+The first and the final code then ran alternately, without a profile. Times are means, with the longest call of all runs in parentheses.
+
+| Three runs | Cores, polling only | Status, ms | Lookup, ms | Start of a move, ms |
+| --- | --- | --- | --- | --- |
+| Before | 1.69, 1.66, 1.62 | 937, 842, 489 (1,419) | 1.1, 2.3, 1.1 (23) | 57, 156, 31 (354) |
+| After | 0.72, 0.70, 0.76 | 28, 32, 33 (60) | 0.03, 0.02, 0.03 (0.04) | 2.7, 3.2, 2.8 (6.3) |
+
 ## Choices
 
 | Cost | Options | Chosen because |

@@ -28,6 +28,8 @@ Each figure is the mean of nine data nodes over 10 s, from `/proc/PID/task/*/sch
 | The replica's tasks and Raft | 0.0126 | 530 |
 | And the node's tasks | 0.0101 | 330 |
 
+Three alternating runs of the first and the final code, with nothing else on those cores, gave 0.0335, 0.0316 and 0.0285 cores against 0.0077, 0.0072 and 0.0076.
+
 In three runs, a write after the kill of a leader took 663 to 730 ms in an idle group, and 199 to 219 ms in one that had served a write 2 s earlier.
 
 The control nodes are never idle, because they store the groups' progress. An idle node measures no delay, so a slow one hands over only once it has traffic.
