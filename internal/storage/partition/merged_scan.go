@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/blocktable"
+	"github.com/porchester-graph/bulkmover/move/filesystem"
 )
 
 // A merged scan reads the memtables through Pebble, and merges the tables' blocks itself, at a third of the CPU time.
@@ -38,6 +39,9 @@ func (v *View) scanRecords(bounds *pebble.IterOptions, tolerance *damageToleranc
 			return scan.err
 		}
 		start = scan.start
+	}
+	if v.readsFromDisk {
+		return errBlocksNotRead
 	}
 	return v.scanUncached(&pebble.IterOptions{LowerBound: start, UpperBound: bounds.UpperBound}, tolerance, meter,
 		func(storedKey, value []byte) (bool, error) {
@@ -200,6 +204,9 @@ func (f *mergedFile) ReadRange(memory *[]byte, offset int64, sizeBytes, nextByte
 		return nil, err
 	}
 	defer file.Close()
+	if f.scan.view.readsFromDisk {
+		return readFromDisk(file, memory, offset, sizeBytes)
+	}
 	*memory = slices.Grow((*memory)[:0], sizeBytes)[:sizeBytes]
 	if _, err := file.ReadAt(*memory, offset); err != nil {
 		return nil, err
@@ -208,4 +215,21 @@ func (f *mergedFile) ReadRange(memory *[]byte, offset int64, sizeBytes, nextByte
 		_ = file.Prefetch(offset+int64(sizeBytes), int64(min(nextBytes, scrubReadBytes))) // It is only a hint.
 	}
 	return *memory, nil
+}
+
+// readFromDisk is ReadRange with direct I/O.
+func readFromDisk(file vfs.File, memory *[]byte, offset int64, sizeBytes int) ([]byte, error) {
+	paddingBytes := int(offset % directAlignmentBytes)
+	alignedBytes := (paddingBytes + sizeBytes + directAlignmentBytes - 1) / directAlignmentBytes * directAlignmentBytes
+	// Go aligns an allocation of at least scrubReadBytes to a page.
+	if minBytes := max(alignedBytes, scrubReadBytes); cap(*memory) < minBytes {
+		*memory = make([]byte, minBytes)
+	}
+	window := (*memory)[:alignedBytes]
+	_ = filesystem.SetDirectIO(file, true) // It fails on a file system in memory, which has no disk to read.
+	// A read that reaches the end of the file returns an error together with the last bytes.
+	if byteCount, err := file.ReadAt(window, offset-int64(paddingBytes)); byteCount < paddingBytes+sizeBytes {
+		return nil, err
+	}
+	return window[paddingBytes:][:sizeBytes], nil
 }

@@ -24,7 +24,8 @@ const (
 	scrubSaveInterval = 5 * time.Second
 )
 
-// ScrubPass is one reading of all the tables of a store, and then of all its records.
+// ScrubPass is one reading of all the tables of a store, and then of all its records. Unless something interferes, it reads
+// the blocks of records only once: see ScrubProgress.DefersRecordBlocks.
 type ScrubPass struct {
 	// StartIndex is the store's applied index when the pass began. All data through that index was in tables.
 	StartIndex uint64
@@ -45,6 +46,12 @@ type ScrubProgress struct {
 	Cursor, EndKey []byte
 	// RemainingBytes is the size of the tables from the cursor on.
 	RemainingBytes uint64
+	// DefersRecordBlocks means that the running pass skips the data blocks of records while it reads the tables. Its record
+	// check reads them from the disk instead, and has done so for the keys below VerifiedEnd. Once that check cannot go on in
+	// this way, the pass reads the tables from VerifiedEnd on in full. The previous release would ignore both fields, so
+	// they need cluster version 5.
+	DefersRecordBlocks bool
+	VerifiedEnd        []byte
 }
 
 // scrubState is a store's scrub. One goroutine at a time may call AdvanceScrub, which alone uses the fields after
@@ -111,6 +118,7 @@ func (s *Store) AdvanceScrub(ctx context.Context, minIndex uint64, options *Reco
 		if err := s.beginScrubPass(&progress); err != nil {
 			return err
 		}
+		progress.DefersRecordBlocks, progress.VerifiedEnd = !options.IsVolatile, nil
 	}
 	if s.scrub.tables == nil {
 		if err := s.listUnreadTables(&progress); err != nil {
@@ -124,7 +132,10 @@ func (s *Store) AdvanceScrub(ctx context.Context, minIndex uint64, options *Reco
 		err = s.readFirstUnreadTable(ctx, &progress, pacer)
 	} else {
 		s.scrub.window = nil
-		isComplete, err = s.checkNextRecords(ctx, progress.Running, options, pacer)
+		isComplete, err = s.checkNextRecords(ctx, &progress, options, pacer)
+	}
+	if errors.Is(err, errBlocksNotRead) {
+		progress.DefersRecordBlocks, progress.Cursor, s.scrub.tables, err = false, encodeDataKey(progress.VerifiedEnd), nil, nil
 	}
 	if err != nil {
 		return err
@@ -202,7 +213,8 @@ func (s *Store) readFirstUnreadTable(ctx context.Context, progress *ScrubProgres
 	// failures holds the error of each table file that failed.
 	failures, failedBytes := map[uint64]error{}, uint64(0)
 	for _, table := range s.scrub.tables {
-		err := s.engine.checkTableFile(ctx, s.getTablePath(table), s.scrub.window, pacer)
+		skipsDataBlocks := progress.DefersRecordBlocks && bytes.Compare(table.Smallest.UserKey, dataLowerBound) >= 0
+		err := s.engine.checkTableBlocks(ctx, s.getTablePath(table), skipsDataBlocks, s.scrub.window, pacer)
 		if errors.Is(err, errCheckInterrupted) {
 			return err
 		}

@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -41,20 +42,35 @@ func (s *Store) GetUncheckedRecordBytes() uint64 {
 type recordScan struct {
 	// plannedSteps holds its steps, in key order. The last has no end.
 	plannedSteps []plannedStep
+	// readsFromDisk is View.readsFromDisk for each step.
+	readsFromDisk bool
 	// flushedAt is when it last made its progress durable.
 	flushedAt time.Time
 }
 
-// checkNextRecords performs one step of the record check of pass. If the last step finds another digest, the store
+// errBlocksNotRead ends a step of a record check that must read every block from the disk, and cannot.
+var errBlocksNotRead = errors.New("the record check cannot read the blocks of its step from the disk")
+
+// checkNextRecords performs one step of the record check of progress.Running. If the last step finds another digest, the store
 // durably awaits a rescan: it answers no client, and is replaced if the rescan confirms the difference.
 func (s *Store) checkNextRecords(
-	ctx context.Context, pass ScrubPass, options *RecordCheckOptions, pacer pacing.Pacer,
+	ctx context.Context, progress *ScrubProgress, options *RecordCheckOptions, pacer pacing.Pacer,
 ) (isComplete bool, _ error) {
-	if s.GetState().PendingRescanCount > 0 {
+	passIndex, previous := progress.Running.StartIndex, s.GetState()
+	// The sums can be from a pass whose scrub file has been lost.
+	if progress.DefersRecordBlocks && (previous.PendingRescanCount > 0 ||
+		bytes.Compare(getRecordCheck(previous, passIndex).GetCheckedEnd(), progress.VerifiedEnd) > 0) {
+		return false, errBlocksNotRead
+	}
+	if previous.PendingRescanCount > 0 {
 		// The rescan does the same, and the store reports no read-back until it has ended.
 		return true, s.endRecordCheck(false, options)
 	}
-	scanned, state, err := s.scanNextRecords(ctx, &s.scrub.recordScan, pass.StartIndex, options, pacer)
+	s.scrub.readsFromDisk = progress.DefersRecordBlocks
+	scanned, state, err := s.scanNextRecords(ctx, &s.scrub.recordScan, passIndex, options, pacer)
+	if end := getRecordCheck(s.GetState(), passIndex).GetCheckedEnd(); bytes.Compare(end, progress.VerifiedEnd) > 0 {
+		progress.VerifiedEnd = end
+	}
 	if err != nil || scanned == nil || state.Summary.IsProvisional() {
 		return false, err
 	}
@@ -82,7 +98,7 @@ func (s *Store) scanNextRecords(
 	}); err != nil || view == nil {
 		return nil, nil, err
 	}
-	scanned = &clusterpb.Summary{}
+	scanned, view.readsFromDisk = &clusterpb.Summary{}, scan.readsFromDisk
 	err = view.addRecordsToSummary(scanned, step, &pacingMeter{ctx: ctx, pacer: unchangedViewPacer{pacer, view}})
 	if view.Close(); IsEndedByRangeRepair(err) {
 		return nil, nil, nil

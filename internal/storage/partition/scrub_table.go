@@ -79,6 +79,11 @@ func markResourceError(err error) error {
 // and adds nothing to the block cache or the page cache. window is a buffer of scrubReadBytes. Every error but
 // errCheckInterrupted means that the file is damaged or missing.
 func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte, pacer pacing.Pacer) error {
+	return e.checkTableBlocks(ctx, path, false, window, pacer)
+}
+
+// checkTableBlocks is checkTableFile, which can skip the data blocks.
+func (e *Engine) checkTableBlocks(ctx context.Context, path string, skipsDataBlocks bool, window []byte, pacer pacing.Pacer) error {
 	file, err := e.fs.Open(path)
 	if err != nil {
 		return markResourceError(err)
@@ -93,7 +98,7 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 		&directReader{ctx: ctx, pacer: pacer, file: file, sizeBytes: info.Size(), window: window[:0]},
 		info.Size(),
 	}
-	handles, err := e.listBlocks(input)
+	handles, err := e.listBlocks(input, skipsDataBlocks)
 	if err != nil {
 		return err
 	}
@@ -113,7 +118,7 @@ func (e *Engine) checkTableFile(ctx context.Context, path string, window []byte,
 
 // listBlocks verifies the footer, the properties and the indexes of a table, and returns its other blocks in the
 // order of the file.
-func (e *Engine) listBlocks(input tableInput) ([]block.Handle, error) {
+func (e *Engine) listBlocks(input tableInput, omitsDataBlocks bool) ([]block.Handle, error) {
 	reader, err := e.openTableReader(input)
 	if err != nil {
 		return nil, err
@@ -125,6 +130,9 @@ func (e *Engine) listBlocks(input tableInput) ([]block.Handle, error) {
 	}
 	// A store has no range keys or blob references. Tables of earlier releases can have value blocks.
 	handles := append([]block.Handle{layout.RangeDel}, layout.ValueBlock...)
+	if omitsDataBlocks {
+		layout.Data = nil
+	}
 	for _, data := range layout.Data {
 		handles = append(handles, data.Handle)
 	}

@@ -27,6 +27,8 @@ type View struct {
 	// omitsDamage makes an export add each block that it fails to read to obsoleteBlocks, and end its write results there.
 	omitsDamage       bool
 	omittedBlockCount int
+	// readsFromDisk makes scanRecords read every block in its bounds past the page cache, or return errBlocksNotRead.
+	readsFromDisk bool
 }
 
 // NewView returns a view of the current state.
