@@ -105,3 +105,26 @@ numbers, and a load in key order produces mostly those. So reuse would save at m
 not 85%. It would also send and write the dead records of the files that it reuses, and for `blobs` the
 receiver's disk is the limit: 200 MB/s is already 76% of it. And it needs a chunk with two files and an apply
 in two steps, because overlapping files cannot share an ingest. It was not shipped.
+
+## Merging blocks
+
+The figures above no longer sufficed once the goals were 400 MB/s of small records. Their cost is per record: Pebble's merging iterator, its table writer and its table reader took
+a third, a third and an eighth of it, for range keys, suffixes, block properties and a goroutine that an export does not need.
+
+Package `blocktable` decodes and encodes the data blocks with Pebble's public column types. Pebble's iterator still reads the memtables, with every table made to look empty by the
+hook that bulk scans already had. That hook also names the tables of the view's own version. Sequence numbers order them, so no level is needed, and old snapshots and cut tables work too.
+
+`BenchmarkExportChunk` and `BenchmarkComputeSummary` on stores in memory with 10% overwrites, in CPU s/GB, one run each on four cores of a busy machine:
+
+| | `graph` | `edges` | `blobs` |
+| --- | --- | --- | --- |
+| Export through Pebble | 8.1 | 9.4 | 2.6 |
+| **Merged** | 4.2 | 4.5 | 1.1 |
+| Digest through Pebble | 2.7 | 2.9 | 0.6 |
+| **Merged** | 1.7 | 1.7 | 0.5 |
+
+- The digest is still computed from the finished, compressed blocks, at about 0.5 s/GB. Hashing the input instead would let a fault in the encoder reach every replica.
+- The merge handles no damage. It ends at the last key that it has passed, and the tolerant scan continues from there, so no test of damage changed.
+- The pacer is charged the bytes that are read from files, and at least a quarter of the decompressed ones. It was charged logical bytes, which for `graph` is 2.3 times what the disk delivers.
+- Reads of a fixed 252 KiB failed the test of repeated scans, whose steps are 128 KiB. They now grow with the bytes read so far.
+- A first index had each block's whole last key, which would have doubled a table of 16 KiB keys. It has Pebble's short separators.

@@ -23,7 +23,8 @@ Reading the code showed a third that needs no late message. The destination's re
 | **A recovery under old records revokes the incoming moves of each name that it keeps** | Chosen, for a destination with its first history. |
 
 The costs: a cutover into a group that was ever restored or rebuilt takes one more round trip, and waits while its leader reaches no source replica. A leader
-that has had no answer from the control group since its start behaves alike. Under old records, an accepted reboot of a source aborts its moves.
+that has had no answer from the control group since its start behaves alike. At first that included every group that had never restarted, because a new log made no such call, and
+`TestCommitReachesACutOffDestinationLeaderThroughAFollower` then failed with cutovers of 7 s. Under old records, an accepted reboot of a source aborts its moves.
 
 ## Quarantines
 

@@ -45,6 +45,13 @@ the sums themselves therefore costs a scan, and not a full copy. The same counte
 
 ## Cost
 
-A pass reads each store twice, at the same rate limits: the tables past all caches, and then the records. A read-back of 2 TB takes at least 27 hours instead of 13.
-The scan cannot replace the first read: it uses both caches, and skips the blocks that hold no live record. One disk read might serve both if each step evicted its tables from the page cache,
-verified them through it, and then scanned their key range uncharged. That is not built.
+At first a pass read each store twice, at the same rate limits: the tables past all caches, and then the records. Pebble's scan could not replace the first read, because it uses both caches.
+
+| Option for one read | Result |
+| --- | --- |
+| Evict each step's tables from the page cache, verify them through it, and scan them uncharged | Not built. It evicts the foreground's pages, and nothing proves that an eviction took effect. |
+| **The record check [merges the blocks itself](export-speed.md#merging-blocks), and reads them with direct I/O** | Chosen. A merge decodes every block of its range, dead ones included. The pass over the tables reads only indexes, filters and metadata. |
+
+If a step cannot merge, for damage or any other reason, or a rescan replaces the check, the pass reads the remaining tables in full as before. Damage is therefore still marked in one place.
+A pass over 8 MB read under 1.2 times the store, and over 1.96 times before (`TestScrubReadsEachBlockOnceFromClusterVersion5`). The previous release would take the cursor as proof of the
+skipped blocks, so this needs cluster version 5.
