@@ -350,3 +350,8 @@ The tests of package `replica` that set its atomics or compared its sentinel err
 `fault-test` has a seventh partition, which it splits and whose ranges it moves. The other six keep their workload, and `--moves` still counts only their moves. The new one is exempt from the
 checks of versions, because each range counts its own. The ownership simulation follows keys instead of names; a run without splits makes the same draws as before.
 Three tests changed only in how they build a fixture: `TestSharedWriterNeverReusesTheFenceOfItsAbandonedBatch`, the mock writer of the import divider, and the bounds in `ownership`'s `assignClaims`.
+
+## Splits in the simulator
+
+The simulated groups now start at the current cluster version, except in every fourth seed of `TestRandomFaults`, which keeps version 4. A run without splits makes the same draws as before. The oracle
+expects no record outside a store's bounds, and also compares the bounds and the provisional index of each copy with the reference's.

@@ -1,0 +1,103 @@
+# Splitting a store inside its group
+
+A hot partition took its overload along when it moved. To move a part, the group must first divide one store into two, without a pause that grows
+with its size, and the part's cutover must still compare an exact digest. [ranges.md](ranges.md) covers the directory and the client, and
+[docs/architecture.md](../docs/architecture.md#a-split) the result. Unless a figure is given, an option was rejected by reasoning, and not built.
+
+## Bounds
+
+| Option | Why not |
+| --- | --- |
+| Move a filtered part of the store | The source has no digest of that part, so the cutover would compare nothing. |
+| A range's coverage is its bounds | The first plan. It replaces 32 uses of the full key range in 23 files, and breaks the repair's rule that coverage only grows. |
+| Excise later, and filter until then | Every export, scan and scrub needs the filter, and one that forgets it is silently wrong. |
+| **A range keeps full coverage, and is empty outside its bounds** | Chosen. The excise is atomic with the new state. The mover, the window, exports and warming did not change; a chunk outside the bounds is empty. |
+
+The catalog has the bounds and the atomic prefix in the store's record, and not in the partition's. A commit, its reversal and a quarantine each build a new
+record of the partition, and would have had to carry them.
+
+A merge is not precluded: it would remove the neighbor's keys from the coverage, and receive them as chunks.
+
+## Who creates the upper store
+
+| Option | Why not |
+| --- | --- |
+| The parent builds the finished upper store | It opens, narrows and closes a database while its own writes wait. A replica that missed the split needs a second path. |
+| The parent skips that if the upper store exists | An empty one exists once its repair has begun. A parent that then replays the split from an outdated copy would drop the only instance of the upper keys. |
+| **The parent leaves an unchanged clone beside it, and the upper store's own goroutine decides** | Chosen. Both stores then apply the same command. A repair that passes a split uses the same two steps. |
+
+The first version opened an empty upper store while it waited for the clone. A new Pebble database raises its format version step by step, with a sync for each, so it now waits unopened.
+
+**The test with a power loss at every sync found a defect in Pebble's checkpoint.** A reopened database creates its manifest only at its first change. Until then
+`Checkpoint` copies 0 bytes of the old one, and returns no error. An idle store that was split after a restart would have lost its upper keys on that replica. The clone now follows a flush of the state, and
+`TestCloneOfAReopenedStoreHasItsRecords` covers that.
+
+An excise cannot end at the last key of a table ([bug-excise-drops-records.md](bug-excise-drops-records.md)). For such a key, the upper store excises a few more keys and ingests them again.
+
+## The digest
+
+| Option | Why not |
+| --- | --- |
+| Scan first, and split afterwards | Three hours for each terabyte before the copy can start. |
+| Take the destination's sum as the digest | It is free, but then a record that an exporter has lost is never noticed. |
+| Scan both parts | It reads at least twice as much, and nothing checks that the parts sum to the whole. |
+| One replica scans | If its records are wrong, every replica adopts a wrong digest, and the scrub then condemns the right ones. |
+| **Split at once with provisional summaries; two replicas scan the smaller part** | Chosen. |
+
+The lower store keeps the parent's digest, and the upper one starts from 0. Each is then off by a constant, and the two cancel. Writes do not change the constant, so replicas can
+scan at different indexes, and still compare their results. The replicas' digest samples keep working too. A further split extends the set whose constants cancel.
+
+The scan is the scrub's [record check](record-check.md): it holds no snapshot between its steps, and resumes after a restart. The counts and sizes are divided by the leader's estimate,
+which is in the command, because disk reservations and sweeps use them.
+
+## Measurements
+
+One machine with four cores for the cluster, shared with other work.
+
+| `BenchmarkSplit`, ext4, one run each | The lower store serves after | The upper one after |
+| --- | --- | --- |
+| 64 tables | 5 ms | 9 ms |
+| 4,000 tables | 61 ms | 126 ms |
+| 64,000 tables | 1.3 s, and 1.6 s in a profiled run | 2.4 s, and 2.7 s |
+
+**The goal was 2 s at any size, and it is missed above about 50,000 tables.** That is 1.6 TB of a move's 32 MiB chunks, or 0.8 TB of compacted tables. Of the 38 µs for each table, 14 are the
+hard link, 16 the open of the clone, and 5 the excise. Only the leader's time delays clients, and it knows of a split before it proposes it. It could link the tables beforehand, which was not built.
+A checkpoint of the upper keys alone would halve the time of an even split, but the clone would no longer be an exact copy of its parent.
+
+Nine nodes in memory held 800 MB of 200-byte records, under 3,000 reads and 750 writes a second. In one run, `partition split --by size --to 2` took 3.1 s. The leader applied the split in 6 ms.
+The parts had 398 and 402 MB. The scans took 2.5 and 2.7 s, and the cutover waited for them. No request failed, and the history was linearizable.
+
+Each follower exports half of the part, and scans all of the smaller one. If reads limit the move, an even split therefore takes up to 1.5 times as long as the move alone. That is calculated, not measured.
+The destination's sum could replace one of the two scans.
+
+## Tests
+
+The simulator splits ranges under all of its faults, and crashes nodes after the durable steps of a split. 1,500 further seeds found two things:
+
+- **Three seeds broke the transfer invariant.** The mover of an aborted move outlived it, and sent a change batch from after a later split, which lacked the removed keys. That move could not commit, but a backup's chain
+  could have passed a split in the same way. A session that is no repair now treats a split like the floor of the change index.
+- **Seed 627 exceeds the simulator's bound on the log, and is not fixed.** Six ranges were moving into a group whose leader applied slowly. The log held 814 ingests and 553 repeated
+  `BeginIncoming` commands, many from stale movers, and no command of a split. The log's cap does not refuse catalog commands.
+
+| Rule removed | Failing seeds of 100 | Also fails |
+| --- | --- | --- |
+| A split raises the epoch | 90 | Every directed test |
+| The mover ignores a provisional digest | 71 | `TestOnlyTheCutoverWaitsForTheDigest` |
+| A repair narrows its store | 66 | `TestFollowerThatMissedSplitsCopiesNoChunk` |
+| Bounds are checked at apply | 52 | `TestSplitSurvivesPowerLossAtEverySync` |
+| A repair adopts a summary with another provisional index | 34 | |
+| A reverse move needs the kept copy's bounds | 19 | `TestSourceKeepsItsCopyUntilEveryDerivedRangeIsReadBack` |
+| The source waits for derived stores | 0 | The same |
+| Two replicas must agree | 0 | `TestWrongRecordsOfOneReplicaDoNotBecomeTheDigest` |
+| A clone replaces no newer store | 0 | The required event `clone discarded` |
+| A narrowed repair rejects older exports | 0 | Nothing; `TestNarrowedRepairRejectsExportsFromBeforeTheSplit` was added |
+| A restarted copy begins after the split | 0 | Nothing. The cutover's comparison would abort such a move. |
+
+`fault-test --moves 60` passed with seeds 1 to 3, which had 87 splits and 82 moves of ranges.
+
+## Costs
+
+- A follower that missed a split or its `AdjustDigest` copies only the changes, but cannot check the digest that it adopts. It rescans the store, and answers no client until then.
+- No rescan, scrub or recovery by the digest runs while a digest is provisional. If a block of each part is damaged in every replica, the digests stay provisional, and neither part can move.
+- The upper store starts with an empty block cache, and both lose their cached records. The page cache is shared, because the tables are the same files.
+- A table that the split cuts keeps its whole file until both stores have compacted their parts of it.
