@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -45,6 +46,8 @@ type steppedLocation struct {
 	// waiting gets true before each call, and false when the process has ended. The call runs after a value from resumed.
 	waiting, resumed   chan bool
 	callCount, crashAt int
+	// isRunning is the latest value of waiting. Only the scheduler uses it.
+	isRunning bool
 }
 
 var errCrashed = errors.New("the process has crashed")
@@ -89,45 +92,79 @@ func checkListedBackups(t *testing.T, target location.Location) (clusterIDs []st
 	return clusterIDs, err
 }
 
+// startProcess runs the process until its first call.
+func startProcess(t *testing.T, target location.Location, crashAt int, run func(location.Location) error) *steppedLocation {
+	process := &steppedLocation{Location: target, waiting: make(chan bool), resumed: make(chan bool), crashAt: crashAt}
+	go func() {
+		if err := run(process); err != nil && !errors.Is(err, errCrashed) {
+			t.Error(err)
+		}
+		process.waiting <- false
+	}()
+	process.isRunning = <-process.waiting
+	return process
+}
+
+// runCalls lets the process make up to callCount calls.
+func (s *steppedLocation) runCalls(callCount int) {
+	for ; callCount > 0 && s.isRunning; callCount-- {
+		s.resumed <- true
+		s.isRunning = <-s.waiting
+	}
+}
+
+func newWriterProcess(t *testing.T, clusterID string, isFull bool) func(location.Location) error {
+	return func(target location.Location) error {
+		_, err := addBackup(t, target, clusterID, isFull)
+		return err
+	}
+}
+
+func runPruner(target location.Location) error {
+	_, err := Prune(context.Background(), target, testPartition, PruneOptions{KeptCount: 1})
+	return err
+}
+
 // TestConcurrentWritersAndPrunersKeepEveryListedBackup interleaves the calls of processes of two clusters, some of which crash.
 func TestConcurrentWritersAndPrunersKeepEveryListedBackup(t *testing.T) {
 	for seed := range uint64(150) {
 		random, target := rand.New(rand.NewPCG(seed, 0)), location.OpenTemporaryDirectory(t.TempDir())
-		for _, clusterID := range []string{"a", "b"} {
-			_, err := addBackup(t, target, clusterID, true)
-			requireNoError(t, err)
-		}
-		write := func(clusterID string, isFull bool) func(location.Location) error {
-			return func(stepped location.Location) error { _, err := addBackup(t, stepped, clusterID, isFull); return err }
-		}
-		prune := func(stepped location.Location) error {
-			_, err := Prune(t.Context(), stepped, testPartition, PruneOptions{KeptCount: 1})
-			return err
-		}
+		requireNoError(t, errors.Join(newWriterProcess(t, "a", true)(target), newWriterProcess(t, "b", true)(target)))
 		var processes []*steppedLocation
-		for _, run := range []func(location.Location) error{write("a", false), write("a", true), write("b", seed%2 == 0), prune, prune} {
-			process := &steppedLocation{Location: target, waiting: make(chan bool), resumed: make(chan bool), crashAt: random.IntN(200)}
-			go func() {
-				if err := run(process); err != nil && !errors.Is(err, errCrashed) {
-					t.Errorf("seed %d: %v", seed, err)
-				}
-				process.waiting <- false
-			}()
-			<-process.waiting
-			processes = append(processes, process)
+		for _, run := range []func(location.Location) error{
+			newWriterProcess(t, "a", false), newWriterProcess(t, "a", true), newWriterProcess(t, "b", seed%2 == 0), runPruner, runPruner,
+		} {
+			processes = append(processes, startProcess(t, target, random.IntN(200), run))
 		}
 		for len(processes) > 0 {
-			// Long turns let one process run to its end between two calls of another.
-			index, isRunning := random.IntN(len(processes)), true
-			for stepCount := 1 << random.IntN(6); stepCount > 0 && isRunning; stepCount -= 1 + random.IntN(2) {
-				processes[index].resumed <- true
-				isRunning = <-processes[index].waiting
-			}
-			if !isRunning {
-				processes = slices.Delete(processes, index, index+1)
-			}
+			processes[random.IntN(len(processes))].runCalls(1 + random.IntN(1<<random.IntN(6)))
+			processes = slices.DeleteFunc(processes, func(process *steppedLocation) bool { return !process.isRunning })
 			if clusterIDs, err := checkListedBackups(t, target); err != nil || !slices.Contains(clusterIDs, "a") || !slices.Contains(clusterIDs, "b") {
-				t.Errorf("seed %d: the clusters %v have backups: %v", seed, clusterIDs, err)
+				t.Errorf("the clusters %v have backups: %v", clusterIDs, err)
+			}
+		}
+		if t.Failed() {
+			t.Fatalf("the seed is %d", seed)
+		}
+	}
+}
+
+// TestBaseOfRunningBackupIsPrunedAtEveryStep suspends a writer, and then a pruner of its base, after each number of calls.
+func TestBaseOfRunningBackupIsPrunedAtEveryStep(t *testing.T) {
+	for writerCallCount, hasWriterEnded := 0, false; !hasWriterEnded; writerCallCount++ {
+		for prunerCallCount, hasPrunerEnded := 0, false; !hasPrunerEnded; prunerCallCount++ {
+			target := location.OpenTemporaryDirectory(t.TempDir())
+			requireNoError(t, newWriterProcess(t, "", true)(target))
+			writer := startProcess(t, target, math.MaxInt, newWriterProcess(t, "", false))
+			writer.runCalls(writerCallCount)
+			requireNoError(t, newWriterProcess(t, "", true)(target))
+			pruner := startProcess(t, target, math.MaxInt, runPruner)
+			pruner.runCalls(prunerCallCount)
+			hasWriterEnded, hasPrunerEnded = !writer.isRunning, !pruner.isRunning
+			writer.runCalls(math.MaxInt)
+			pruner.runCalls(math.MaxInt)
+			if _, err := checkListedBackups(t, target); err != nil || t.Failed() {
+				t.Fatalf("after %d calls of the writer and %d of the pruner: %v", writerCallCount, prunerCallCount, err)
 			}
 		}
 	}

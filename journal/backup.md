@@ -1,0 +1,80 @@
+# Backup and restore
+
+## Problem
+
+There was no backup, so a wrong `partition drop` was final, and the only way in was `import`, which writes each byte about eight times. A move already copies a
+partition at one version while it serves. The aim was to put files at one end of that, and to write no second transfer.
+
+Only the chosen options were built. The others were rejected by reasoning, and have no numbers.
+
+## Where the driver runs
+
+| Option | For | Against |
+| --- | --- | --- |
+| On a group's leader, with the nodes reading and writing the location | No data passes the command | Every node needs the credentials or the mount, and a job record must survive elections |
+| On a leader, with the command as a file server on one stream | The command needs few calls | All files and their checks pass one node, which serves the clients |
+| **In the command** | `transfer.Session` and the mover's window are pure and keep no durable state, so they run anywhere. A leader change is nothing special. | The admin role needs some peer calls |
+
+Those calls are a service of their own, `Backup`, so `Peer` and the bulk connections still need the node role. Its `Propose` takes only chunks for a restore. Files travel over gRPC:
+a node cannot dial a command, and opening the bulk port to admins would have saved only one direction. The cost is that the sender of a backup learns no queueing delay of its link.
+The guard still paces it.
+
+## A restore merges; it does not replay
+
+The first design replayed the recorded chunks and change batches into the new store. Instead, the command sorts all changes into a temporary Pebble database, and rewrites
+each chunk that has any. Reasons:
+
+- Each replica stores each record once: 1.016 bytes written per stored byte, from `/proc/PID/io`. A replay costs random reads and compactions on three replicas.
+- The ranges of a split partition have unrelated log indexes. As plain chunks they join into one store.
+- `backup verify` is the same merge, and needs no store.
+- A restore resumes by content. Any files with the same digest continue it, so a load may sort its input again.
+
+A k-way merge of the change files was rejected because each has at most 32,768 keys from the whole key space: 1% of 30 billion records is 9,000 open files. With 1% of 400 MB changed, so that every chunk
+is rewritten, a restore took 2.0 s and 455 MB of memory.
+
+No catalog command is new. A restore is `BeginIncoming` without a source, and a last, empty change batch sets the version and a new write position. The fence changes because it contains the operation's ID.
+The node that receives an upload computes the chunk's summary, and checks order, bounds, limits and the absence of range deletions. The control group compares the sum with the manifest.
+
+The commit is stored in the directory before the activation. Without that, a new control leader could not tell whether "not found" is true, or whether it may delete the entry.
+
+## Which files are one version
+
+A kept copy still exports after its move, and a reverse move changes it in batches that are not versions. So a backup does not trust a store ID. It asks the leader for the store, epoch, incarnation and
+restore count before the first export and after the last, and starts again if they differ. That discards a nearly finished copy at a move. Using the kept copy would save it, but needs a proof that no reverse move has begun.
+
+The hold selects the change index limit of a move, at least 4 GiB. For 1,000 small, hot partitions with daily backups that would be terabytes, so it ends where the index exceeds the partition or 64 MiB.
+
+## Pruning without a lock
+
+A shared index in the location loses updates, and a lock needs conditional writes and an expiry. Each run writes only its own objects instead, and `prune.go` has the four ordering rules.
+A seeded test interleaves three writers and two pruners call by call, with crashes. It found a missing protection of a run's own directory when that was removed, but not the removal of rule 2 in 150 seeds.
+A second test therefore suspends one writer and one pruner after every number of calls, and finds that.
+
+IDs are start times, and a machine whose clock was behind would have had its new backup pruned first. A run now takes an ID above every one in the location.
+
+Each object is one `PutObject` of at most 128 MiB, or a manifest, so there is no multipart upload to exceed a part limit or to leave behind.
+
+## Measurements
+
+Nine nodes and the command shared four cores of a machine with a load average of 50 to 100. `docs/performance.md` has the rates: each run of either command reached at least 106% of the move before it.
+
+| CPU s/GB, 400 MB of `edges` | Nodes | Command |
+| --- | --- | --- |
+| Move | 25 to 27 | 0.1 |
+| Create | 17 | 2.3 |
+| Restore | 13 | 2.0 |
+
+The p99 ratios there are above 2 for a move too, because pacing cannot see that all processes share the cores. They say nothing about separate machines.
+
+- **Writeback.** With one sync for each file, on the nodes' disk, the write p99 during a backup was 21.5, 24.2 and 23.2 ms, against 7 to 8 ms idle. With writeback every 256 KiB it was 14.4, 49.9 and 19.5 ms.
+  That is not conclusive. It stays because it bounds dirty pages.
+- **The rate limit** first allowed one file in flight, and reached 22 of 40 MB/s. Exports now run up to a second ahead of one download: 10 of 10, 40 of 40 and 141 of 150 MB/s.
+- **S3.** With SeaweedFS on the same cores, one run of 400 MB took 4.6 s to create and 2.3 s to restore.
+- Debian's packages and dependencies, 347,000 records, were loaded, backed up to S3 and restored into another cluster with equal digests.
+
+## Open
+
+- The ranges of one partition are copied one after another, and a restore puts them all into one group.
+- A backup of a partition whose writes outrun it keeps storing changes until the change index overflows.
+- If a group is restored from disks that were copied during a restore into it, the partition is lost, like one created after the copy. It must be dropped and restored again.
+- The simulator runs the window, but neither `Restorer` nor `rangeCopy`.
