@@ -194,9 +194,9 @@ func (r *Replica) prepareSuccessor(ctx context.Context, planned *decision) bool 
 		r.config.WarmSuccessor(ctx, planned.successorID, warmingTimeout)
 	}
 	// The warming delays the successor, which takes a short window to leave its report.
-	ctx, cancelWait := context.WithTimeout(ctx, 2*leadership.ShortWindow*r.getSampleInterval())
+	waitContext, cancelWait := context.WithTimeout(ctx, 2*leadership.ShortWindow*r.getSampleInterval())
 	defer cancelWait()
-	return r.waitForDecision(ctx, func(latest *decision) bool {
+	return r.waitForDecision(waitContext, func(latest *decision) bool {
 		successor := latest.view.GetDelay(planned.successorID)
 		return latest.leader == planned.leader && latest.verdict == leadership.Slow &&
 			successor != nil && leadership.Compare(latest.delay, successor) != leadership.Comparable
