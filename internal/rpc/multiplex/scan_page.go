@@ -29,16 +29,19 @@ func NewScanPage(response *bulkmoverpb.ScanResponse) ScanPage {
 }
 
 // AddRecord copies key, which is not empty, and value.
-func (p ScanPage) AddRecord(key, value []byte) {
+func (p ScanPage) AddRecord(key, value []byte) { *p.records = AppendScanRecord(*p.records, key, value) }
+
+// AppendScanRecord appends one element of ScanResponse.records in wire format. key is not empty.
+func AppendScanRecord(encoded, key, value []byte) []byte {
 	recordBytes := 1 + protowire.SizeBytes(len(key))
 	if len(value) > 0 {
 		recordBytes += 1 + protowire.SizeBytes(len(value))
 	}
-	encoded := protowire.AppendVarint(append(*p.records, recordsTag), uint64(recordBytes))
+	encoded = protowire.AppendVarint(append(encoded, recordsTag), uint64(recordBytes))
 	if encoded = protowire.AppendBytes(append(encoded, keyTag), key); len(value) > 0 {
 		encoded = protowire.AppendBytes(append(encoded, valueTag), value)
 	}
-	*p.records = encoded
+	return encoded
 }
 
 // encodeResponse is proto.Marshal. A ScanPage must not be used afterwards.

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 )
 
@@ -16,6 +19,8 @@ const (
 	// within the 4 MiB that gRPC clients accept by default, unless one record is larger.
 	maxPageBytes        = 2 << 20
 	recordOverheadBytes = 32
+	// A page that has reached smallPageBytes is likely to fill.
+	smallPageBytes = 128 << 10
 	// After each tombstoneStepCount consecutive deleted keys, a scan checks whether it needs to go on.
 	tombstoneStepCount = 1024
 	// A scan lets waiting reads run after each scanStepCount keys, which take about a millisecond.
@@ -41,12 +46,46 @@ func getScanBounds(request *bulkmoverpb.ScanRequest) (start, end []byte) {
 	return start, end
 }
 
-// readPage is visitPage that adds the records to response.
+// readPage is visitPage for a snapshot. A page without a limit is likely to be part of an export, so it is a bulk scan, and
+// its records are in wire format, among the unknown fields of response.
 func readPage(
 	ctx context.Context, view *partition.View, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse,
 	yield func(),
-) (byteCount int, _ error) {
-	return visitPage(ctx, view, request, response, yield, newRecordAppender(response))
+) (byteCount int, err error) {
+	if request.Limit > 0 {
+		return visitPage(ctx, view, request, response, yield, newRecordAppender(response))
+	}
+	var encoded []byte
+	byteCount, err = visitPage(ctx, bulkView{view, ctx, yield}, request, response, yield, func(key, value []byte) {
+		if len(encoded) >= smallPageBytes && cap(encoded) < maxPageBytes {
+			encoded = slices.Grow(encoded, maxPageBytes-len(encoded))
+		}
+		encoded = multiplex.AppendScanRecord(encoded, key, value)
+	})
+	response.ProtoReflect().SetUnknown(encoded)
+	return byteCount, err
+}
+
+// scannedView is the part of a partition.View that a page needs.
+type scannedView interface {
+	GetState() *clusterpb.StoreState
+	ScanGated(start, end []byte, admit func(key []byte) bool, visit func(key, value []byte) bool) error
+}
+
+// bulkView replaces ScanGated by ScanBulk, whose pacer it is.
+type bulkView struct {
+	*partition.View
+	ctx   context.Context
+	yield func()
+}
+
+func (v bulkView) ScanGated(start, end []byte, admit func(key []byte) bool, visit func(key, value []byte) bool) error {
+	return v.ScanBulk(v.ctx, start, end, v, admit, visit)
+}
+
+func (v bulkView) Wait(ctx context.Context, _ int) error {
+	v.yield()
+	return status.FromContextError(ctx.Err()).Err()
 }
 
 func newRecordAppender(response *bulkmoverpb.ScanResponse) func(key, value []byte) {
@@ -58,10 +97,10 @@ func newRecordAppender(response *bulkmoverpb.ScanResponse) func(key, value []byt
 // It passes deleted keys only within the requested range, and only while the page has room and the caller is waiting.
 // It calls yield after each scanStepCount keys.
 func visitPage(
-	ctx context.Context, view *partition.View, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse,
+	ctx context.Context, view scannedView, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse,
 	yield func(), addRecord func(key, value []byte),
 ) (byteCount int, _ error) {
-	recordCount := 0
+	recordCount, reservedBytes := 0, 0
 	response.Version = view.GetState().Summary.GetVersion()
 	hasReachedLimit := func() bool { return request.Limit > 0 && uint32(recordCount) == request.Limit }
 	var stopError error
@@ -97,8 +136,14 @@ func visitPage(
 			response.NextKey = bytes.Clone(key)
 			return false
 		}
-		if stopError = reserveResponse(ctx, pageBytes); stopError != nil {
-			return false
+		if pageBytes > reservedBytes {
+			// A large page reserves ahead, because a reservation costs as much as reading a small record.
+			if reservedBytes = pageBytes; pageBytes > multiplex.MaxPayloadBytes {
+				reservedBytes += smallPageBytes
+			}
+			if stopError = reserveResponse(ctx, reservedBytes); stopError != nil {
+				return false
+			}
 		}
 		addRecord(key, value)
 		recordCount, byteCount = recordCount+1, byteCount+len(key)+len(value)

@@ -73,7 +73,7 @@ func TestScanPassesOnlyTheDeletedKeysThatItMust(t *testing.T) {
 	requirePage := func(ctx context.Context, request *bulkmoverpb.ScanRequest, expectedKey string) (nextKey []byte) {
 		t.Helper()
 		page := &bulkmoverpb.ScanResponse{}
-		_, err := readPage(ctx, view, request, page, func() {})
+		_, err := visitPage(ctx, view, request, page, func() {}, newRecordAppender(page))
 		if err != nil || len(page.Records) != 1 || string(page.Records[0].Key) != expectedKey {
 			t.Fatalf("{%v} gave {%v} and error %v; expected only key %q", request, page, err, expectedKey)
 		}

@@ -33,12 +33,11 @@ func (v *View) scanRecords(bounds *pebble.IterOptions, tolerance *damageToleranc
 		return ErrClosed
 	}
 	start := bounds.LowerBound
-	for canMerge := len(tolerance.omittedBlocks) == 0; canMerge; {
-		scan := &mergedScan{view: v, meter: meter, visitor: visitor, start: start, end: bounds.UpperBound}
-		if canMerge = scan.mergeFirstTables(); scan.isStopped || bytes.Equal(scan.start, bounds.UpperBound) {
-			return scan.err
+	if len(tolerance.omittedBlocks) == 0 {
+		var err error
+		if start, err = v.mergeRecords(bounds, meter, visitor); start == nil {
+			return err
 		}
-		start = scan.start
 	}
 	if v.readsFromDisk {
 		return errBlocksNotRead
@@ -50,6 +49,20 @@ func (v *View) scanRecords(bounds *pebble.IterOptions, tolerance *damageToleranc
 			}
 			return visitor.VisitRecord(storedKey, value)
 		})
+}
+
+// mergeRecords visits the records within bounds, which are not empty, as far as merges can. It returns the stored key from
+// which Pebble must continue, or nil if the scan has ended.
+func (v *View) mergeRecords(bounds *pebble.IterOptions, meter *pacingMeter, visitor blocktable.Visitor) (nextStart []byte, _ error) {
+	nextStart = bounds.LowerBound
+	for canMerge := true; canMerge; {
+		scan := &mergedScan{view: v, meter: meter, visitor: visitor, start: nextStart, end: bounds.UpperBound}
+		if canMerge = scan.mergeFirstTables(); scan.isStopped || bytes.Equal(scan.start, bounds.UpperBound) {
+			return nil, scan.err
+		}
+		nextStart = scan.start
+	}
+	return nextStart, nil
 }
 
 // mergedScan is one merge of a view's memtables and tables.
