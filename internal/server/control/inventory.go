@@ -23,10 +23,13 @@ import (
 // A catalog that remembers more than maxAbsentNames names is reduced to half of that. A name takes up to 1 KiB.
 const maxAbsentNames = 10_000
 
-// compareInventory stores that inventory shows the records to be old. Otherwise, if isFinal, it stores that target has
+// compareInventory stores that status, which may be nil, shows the records to be old. Otherwise, if isFinal, it stores that target has
 // confirmed them after the unproven start with startID. isFinal means that target refuses the commands of earlier starts.
-func (s *session) compareInventory(target *group, inventory *bulkmoverpb.GroupInventory, startID uint64, isFinal bool) error {
-	record, foreignID := s.getGroupRecord(target), s.readControlStart().Origins.FindForeignOperation(inventory.GetLatestOrigin())
+func (s *session) compareInventory(target *group, status *bulkmoverpb.GroupStatus, startID uint64, isFinal bool) error {
+	record, inventory := s.getGroupRecord(target), status.GetInventory()
+	foreignID := inspectRecords(s, func(records *ownership.Records) uint64 {
+		return cmp.Or(s.origins.FindForeignOperation(inventory.GetLatestOrigin()), records.FindRevivedClaim(status))
+	})
 	if record.UnknownOperationId != 0 || ownership.HasReported(record, startID) && !record.IsDeclaredLost &&
 		inventory.GetHighestOperationId() <= record.GetLastId() && foreignID == 0 {
 		return nil
@@ -159,10 +162,12 @@ func (s *session) collectGarbage(ctx context.Context, target *group, inventory *
 	if s.findOldRecords() != "" {
 		return
 	}
-	for _, discard := range inspectRecords(s, func(records *ownership.Records) []*clusterpb.Command {
+	for _, garbage := range inspectRecords(s, func(records *ownership.Records) []ownership.Garbage {
 		return records.ListGarbage(target.id, inventory)
 	}) {
-		_ = s.proposeInStart(ctx, target, discard)
+		if !slices.ContainsFunc(garbage.Successors, func(entry *clusterpb.DirectoryEntry) bool { return !s.isServed(ctx, entry) }) {
+			_ = s.proposeInStart(ctx, target, garbage.Discard)
+		}
 	}
 	if inventory.GetAbsentNameCount() <= maxAbsentNames || s.getGroupRecord(target).GetLastId() == target.endedThroughID {
 		return
@@ -171,6 +176,16 @@ func (s *session) collectGarbage(ctx context.Context, target *group, inventory *
 	if s.proposeInStart(ctx, target, &clusterpb.Command{Kind: &clusterpb.Command_ForgetNames{ForgetNames: forget}}) == nil {
 		target.endedThroughID = forget.EndedThroughId
 	}
+}
+
+// isServed reports whether the group of entry answers a linearizable read of it. It does not wait for a silent group.
+func (s *session) isServed(ctx context.Context, entry *clusterpb.DirectoryEntry) bool {
+	owner, err := s.getGroup(entry.Group)
+	if err != nil || !owner.getLatestPoll().isAnswered {
+		return false
+	}
+	_, err = owner.describePartition(ctx, entry.Name)
+	return err == nil
 }
 
 func (s *session) newForgetNames(target *group) *clusterpb.ForgetNames {

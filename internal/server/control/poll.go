@@ -203,7 +203,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 		return nil, err
 	}
 	adoption := start.NewAdoption(status)
-	if err := s.compareInventory(target, status.Inventory, start.UnprovenStartID, adoption == nil); err != nil {
+	if err := s.compareInventory(target, status, start.UnprovenStartID, adoption == nil); err != nil {
 		return nil, err
 	}
 	if adoption != nil && s.adoptControlStart(ctx, target, status.Inventory, adoption) {

@@ -107,19 +107,49 @@ func (r *Records) isCopyObsolete(groupID uint64, name string, id uint64) bool {
 		(entry == nil || entry.OperationId > id || entry.CompletedMoveId > id && entry.Group != groupID)
 }
 
-// ListGarbage returns the commands that discard the obsolete incoming copies in the inventory of groupID. The source of a
-// move normally has its copy discarded, but it may have been rebuilt first.
-func (r *Records) ListGarbage(groupID uint64, inventory *messagepb.GroupInventory) (commands []*clusterpb.Command) {
-	for name, moveID := range inventory.GetIncomingMoveIds() {
-		// A group refuses the discard of a suspended partition.
-		if !r.IsOld && r.isCopyObsolete(groupID, name, moveID) && !slices.Contains(inventory.SuspendedPartitions, name) {
-			commands = append(commands, NewDiscardCommand(name, moveID))
+// FindRevivedClaim returns the operation ID of a claim in status that the records have ended, or 0. It reports one only
+// if the group has completed a forced recovery that the records lack, which other records have then decided.
+func (r *Records) FindRevivedClaim(status *messagepb.GroupStatus) (revivedID uint64) {
+	if status.GetRestoreCount() <= r.Groups.GetGroup(status.GetId()).History.RestoreCount {
+		return 0
+	}
+	for name, owned := range status.Inventory.GetOwnedPartitions() {
+		entry := r.Entries[name]
+		isDropPending := entry.GetState() == clusterpb.DirectoryEntry_STATE_DROPPING && entry.Group == status.Id
+		if r.isCopyObsolete(status.Id, name, owned.OperationId) && !isDropPending {
+			revivedID = max(revivedID, owned.OperationId)
 		}
 	}
-	slices.SortFunc(commands, func(a, b *clusterpb.Command) int {
-		return cmp.Compare(a.GetDiscardIncoming().MoveId, b.GetDiscardIncoming().MoveId)
+	return revivedID
+}
+
+// Garbage is an obsolete incoming copy.
+type Garbage struct {
+	// Discard may be proposed once a linearizable read has shown that each of Successors is served. A restore that the
+	// records do not know of yet can have destroyed those, and the copy is then the only one.
+	Discard    *clusterpb.Command
+	Successors []*clusterpb.DirectoryEntry
+}
+
+// ListGarbage returns the obsolete incoming copies in the inventory of groupID. The source of a move normally has its
+// copy discarded, but it may have been rebuilt first.
+func (r *Records) ListGarbage(groupID uint64, inventory *messagepb.GroupInventory) (copies []Garbage) {
+	for name, moveID := range inventory.GetIncomingMoveIds() {
+		// A group refuses the discard of a suspended partition.
+		if r.IsOld || !r.isCopyObsolete(groupID, name, moveID) || slices.Contains(inventory.SuspendedPartitions, name) {
+			continue
+		}
+		garbage := Garbage{Discard: NewDiscardCommand(name, moveID)}
+		if entry := r.Entries[name]; entry != nil && entry.OperationId <= moveID {
+			// The copy can be from before any split of the range.
+			garbage.Successors = r.ListOverlappingRanges(messagepb.GetPartitionName(name), &messagepb.RangeBounds{StartKey: entry.Bounds.GetStartKey()})
+		}
+		copies = append(copies, garbage)
+	}
+	slices.SortFunc(copies, func(a, b Garbage) int {
+		return cmp.Compare(a.Discard.GetDiscardIncoming().MoveId, b.Discard.GetDiscardIncoming().MoveId)
 	})
-	return commands
+	return copies
 }
 
 // IsDroppedSince reports whether a drop of the partition of move was requested after the move. entry may be nil.

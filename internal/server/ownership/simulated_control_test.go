@@ -168,9 +168,7 @@ func (s *simulation) fetchReport(kind ReadKind, move *messagepb.Move) *Report {
 		g = s.groups[move.SourceGroup]
 	case ReadOwner:
 		entries := s.control.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds)
-		if len(entries) == 0 || slices.ContainsFunc(entries, func(entry *clusterpb.DirectoryEntry) bool {
-			return s.groups[entry.Group].getServedStore(entry.Name) == 0
-		}) {
+		if len(entries) == 0 || slices.ContainsFunc(entries, s.isUnserved) {
 			return nil
 		}
 		return &Report{}
@@ -249,14 +247,20 @@ func (s *simulation) stepPoll(g *simulatedGroup) {
 	if known.AwaitsDirectory(inventory) {
 		c.pollRounds[g.id] = &simulatedRound{Round: NewGroupRound(&c.Records, []uint64{g.id}), startStep: s.step}
 	}
-	for _, command := range c.ListGarbage(g.id, status.Inventory) {
-		_ = s.sendCommand(message{groupID: g.id, command: command, evidenceStep: s.step})
+	for _, garbage := range c.ListGarbage(g.id, status.Inventory) {
+		if !slices.ContainsFunc(garbage.Successors, s.isUnserved) {
+			_ = s.sendCommand(message{groupID: g.id, command: garbage.Discard, evidenceStep: s.step})
+		}
 	}
+}
+
+func (s *simulation) isUnserved(entry *clusterpb.DirectoryEntry) bool {
+	return s.groups[entry.Group].getServedStore(entry.Name) == 0
 }
 
 func (s *simulation) compareInventory(status *messagepb.GroupStatus, isFinal bool) {
 	c, record := &s.control, s.control.groups[status.Id].Record
-	foreignID := c.origins.FindForeignOperation(status.Inventory.LatestOrigin)
+	foreignID := cmp.Or(c.origins.FindForeignOperation(status.Inventory.LatestOrigin), c.FindRevivedClaim(status))
 	if record.UnknownOperationId != 0 || HasReported(record, c.startID) && !record.IsDeclaredLost &&
 		status.Inventory.HighestOperationId <= record.GetLastId() && foreignID == 0 {
 		return
