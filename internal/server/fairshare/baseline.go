@@ -12,8 +12,8 @@ const (
 	periodDuration, periodCount = time.Second, 5
 	// A period's latencies count once there are minPeriodSamples.
 	minPeriodSamples = 20
-	// A call is slow above slowFactor times its baseline's p99. The promise is a factor of 2.
-	slowFactor = 1.6
+	// A call is slow above slowFactor times its baseline's p99. The promise is a factor of 2, in the client.
+	slowFactor = 1.45
 )
 
 // baseline is what is normal for one kind of call of one partition.

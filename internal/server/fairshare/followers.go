@@ -10,6 +10,8 @@ const (
 	// A busy partition's percentage of follower reads rises by followerPercentIncrease a second, and otherwise falls by
 	// followerPercentDecrease. The leader also takes the writes, so it keeps under a third of the reads.
 	maxFollowerPercent, followerPercentIncrease, followerPercentDecrease = 75, 150, 5
+	// A shorter backlog than minBusyTime, as after a cutover or a stall, is not worth the followers' cold caches.
+	minBusyTime = 400 * time.Millisecond
 	// Followers relieve a partition only if reads are minReadFraction of its work.
 	minReadFraction = 0.2
 	// A node is busy while its partitions together have busyWindowCount windows in progress. So is then each partition
@@ -17,12 +19,25 @@ const (
 	busyWindowCount, busyUsageFraction = 2, 0.25
 )
 
-// computeFollowerPercent returns the part of a partition's reads for followers, after an interval of length elapsed.
-func (o *observation) computeFollowerPercent(percent, maxUsage float64, isNodeBusy bool, elapsed time.Duration) float64 {
-	if isBusy := o.isHeavy || isNodeBusy && o.usage >= busyUsageFraction*maxUsage; isBusy && o.readUsage > minReadFraction*o.usage {
-		return min(percent+followerPercentIncrease*min(elapsed, 2*updateInterval).Seconds(), maxFollowerPercent)
+func (o *observation) isBusyWithReads(maxUsage float64, isNodeBusy bool) bool {
+	return (o.isHeavy || isNodeBusy && o.usage >= busyUsageFraction*maxUsage) && o.readUsage > minReadFraction*o.usage
+}
+
+// updateFollowerPercent ends an interval of length elapsed.
+func (s *share) updateFollowerPercent(isBusy bool, elapsed time.Duration) {
+	// An interval is long if the process was stalled.
+	busyElapsed := min(elapsed, 2*updateInterval)
+	if isBusy {
+		s.busyTime = min(s.busyTime+busyElapsed, minBusyTime)
+	} else {
+		s.busyTime = max(s.busyTime-elapsed, 0)
 	}
-	return max(percent-followerPercentDecrease*elapsed.Seconds(), 0)
+	if isBusy && (s.busyTime == minBusyTime || s.exactFollowerPercent > 0) {
+		s.exactFollowerPercent = min(s.exactFollowerPercent+followerPercentIncrease*busyElapsed.Seconds(), maxFollowerPercent)
+	} else {
+		s.exactFollowerPercent = max(s.exactFollowerPercent-followerPercentDecrease*elapsed.Seconds(), 0)
+	}
+	s.followerPercent.Store(uint32(s.exactFollowerPercent))
 }
 
 // GetFollowerReadPercent returns the part of the partition's reads that its callers should send to followers.

@@ -12,12 +12,17 @@ const (
 	// These are baseline latencies, in seconds: the one that is assumed until a neighbor has one, and the lowest.
 	priorBaselineSeconds, minBaselineSeconds = 0.004, 0.001
 	// The heavy partitions share the ordinary window times a scale, which follows the neighbors' latency.
-	minScale, maxScale = 0.5, 64
+	minScale, maxScale = 0.25, 64
 	// The scale keeps targetSlowFraction of the neighbors' calls slow. priorSampleCount is added to the number of calls.
 	targetSlowFraction, priorSampleCount = 0.006, 4
 	// In a second, the logarithm of the scale rises by at most increaseRate, and falls by at most decreaseRate.
 	increaseRate, decreaseRate = 0.4, 5.0
 	maxHoldSeconds             = 6
+	// Neighbors that are slow after otherCauseTimeout at minScale get a new baseline.
+	otherCauseTimeout = 3 * time.Second
+	// A partition may always make neighborRateFactor times as many calls as its neighbors together, while that keeps their
+	// sum under spareCoreFraction of the cores. One that has just moved here has no normal usage yet.
+	neighborRateFactor, spareCoreFraction = 2, 0.6
 	// The scale returns to 1 after scaleTimeout without a limited partition.
 	scaleTimeout = time.Second
 	// A partition with over drainingFactor times its window in progress has calls from before it had a neighbor.
@@ -35,6 +40,7 @@ type observation struct {
 	usage, readUsage                              float64
 	// baselineSeconds is the lowest baseline of its kinds of calls, or 0 if it has none.
 	baselineSeconds float64
+	unitRates       [kindCount]float64
 	// samples and slowSamples are decaying counts of its successful calls. newSlowSamples counts only this interval.
 	samples, slowSamples, newSlowSamples [kindCount]float64
 }
@@ -62,11 +68,15 @@ type decision struct {
 	windows windows
 	load    nodeLoad
 	// meanUsage is that of the limited partitions.
-	meanUsage float64
+	meanUsage    float64
+	limitedCount int
+	neighbors    neighborSummary
 }
 
 // neighborSummary describes the interactive partitions that are not heavy.
 type neighborSummary struct {
+	usage     float64
+	unitRates [kindCount]float64
 	// baselineSeconds is the lowest of them, or 0 if none has one.
 	baselineSeconds float64
 	// slowFraction is that of the worst kind of call.
@@ -85,7 +95,9 @@ func summarizeNeighbors(observations []observation) (summary neighborSummary) {
 		if o.baselineSeconds > 0 && (summary.baselineSeconds == 0 || o.baselineSeconds < summary.baselineSeconds) {
 			summary.baselineSeconds = o.baselineSeconds
 		}
+		summary.usage += o.usage
 		for kind := range kindCount {
+			summary.unitRates[kind] += o.unitRates[kind]
 			samples[kind] += o.samples[kind]
 			slowSamples[kind] += o.slowSamples[kind]
 			newSlowSamples[kind] += o.newSlowSamples[kind]
@@ -106,6 +118,8 @@ type controller struct {
 	holdSeconds float64
 	// These have passed since a partition was limited, and since one was draining.
 	unlimitedTime, drainedTime time.Duration
+	// harmedTime is how long the scale has been near minScale.
+	harmedTime time.Duration
 }
 
 func newController(coreCount int) controller {
@@ -129,7 +143,7 @@ func (c *controller) computeFactor(neighbors neighborSummary, seconds float64) f
 }
 
 // decideWindows returns the windows after an interval of length elapsed. No measurement has to precede their bound.
-// The scale only lends the heavy partitions what the neighbors' latency leaves, and takes at most half from them.
+// The scale only lends the heavy partitions what the neighbors' latency leaves, and takes at most three quarters from them.
 func (c *controller) decideWindows(observations []observation, elapsed time.Duration) (result decision) {
 	limitedCount := 0
 	c.drainedTime += elapsed
@@ -154,13 +168,16 @@ func (c *controller) decideWindows(observations []observation, elapsed time.Dura
 	} else if limitedCount > 0 && neighbors.baselineSeconds > 0 {
 		c.scale = min(max(c.scale*c.computeFactor(neighbors, min(elapsed, 2*updateInterval).Seconds()), minScale), maxScale)
 	}
+	if c.harmedTime += elapsed; c.scale > 2*minScale {
+		c.harmedTime = 0
+	}
 	switch {
 	case c.drainedTime < drainTimeout:
 		result.load = loadSaturated
-	case limitedCount > 0 && (c.scale > minScale || neighbors.slowFraction <= targetSlowFraction):
+	case limitedCount > 0 && (c.harmedTime < otherCauseTimeout || c.scale > minScale || neighbors.slowFraction <= targetSlowFraction):
 		result.load = loadLimited
 	}
-	result.windows = c.computeWindows(limitedCount)
+	result.windows, result.limitedCount, result.neighbors = c.computeWindows(limitedCount), limitedCount, neighbors
 	return result
 }
 
@@ -170,4 +187,24 @@ func (o *observation) computeWeight(weight, meanUsage float64, elapsed time.Dura
 		return 1
 	}
 	return min(max(weight*math.Exp(elapsed.Seconds()*(1-o.usage/meanUsage)), 1.0/maxWeight), maxWeight)
+}
+
+// computeCreditRate returns the usage that the partition of o may have beyond its window.
+func (s *share) computeCreditRate(o *observation, decided *decision) float64 {
+	neighbors, equalUsage := decided.neighbors, 0.0
+	isIncluded := o.isInteractive && !o.isHeavy
+	if isIncluded {
+		neighbors.usage -= o.usage
+	}
+	for kind, unitRate := range neighbors.unitRates {
+		if isIncluded {
+			unitRate -= o.unitRates[kind]
+		}
+		// The cost of a kind that the partition does not use is only the prior one.
+		if o.unitRates[kind] >= 1 {
+			equalUsage += neighborRateFactor * unitRate * s.getUnitCost(Kind(kind)).Seconds()
+		}
+	}
+	spareUsage := (spareCoreFraction*float64(s.scheduler.host.CoreCount) - neighbors.usage) / float64(max(decided.limitedCount, 1))
+	return max(normalHeadroom*s.normalUsage, min(equalUsage, spareUsage))
 }

@@ -267,3 +267,24 @@ func TestOneSlowWriteDoesNotBlockLaterBatches(t *testing.T) {
 		}
 	}
 }
+
+// The partition brings the calls that its cutover has held back, and its cold cache triples their cost.
+func TestArrivingPartitionWithItsNeighborsRateIsNotHeldBack(t *testing.T) {
+	runWithSeeds(t, func(t *testing.T, s *simulation) {
+		s.startSource(source{partition: "neighbor", kind: KindGet, cost: 100 * time.Microsecond, load: 0.1})
+		s.runFor(warmupDuration)
+		s.addedLatency = 5 * time.Millisecond // Twice the traffic makes every call slower.
+		arrived := s.startSource(source{partition: "arrived", kind: KindGet, cost: 300 * time.Microsecond, load: 0.3})
+		for range maxSourceCalls {
+			s.sendCall(arrived)
+		}
+		s.runFor(time.Second / 2)
+		percent := s.scheduler.GetFollowerReadPercent("arrived")
+		arrived.takeResults()
+		s.runFor(3 * time.Second)
+		if actual := arrived.takeResults(); actual.getP99() > 15*time.Millisecond || actual.refusalCount > 0 || percent > 0 {
+			t.Errorf("the partition had a p99 of %v, %d refusals and %d%% follower reads; expected at most 15 ms, and none",
+				actual.getP99(), actual.refusalCount, percent)
+		}
+	})
+}

@@ -53,9 +53,9 @@ type share struct {
 	queuedBytes int
 	// weight multiplies the window of a heavy partition.
 	weight float64
-	// credit is what the partition may start beyond its window, as of creditedAt. It grows with normalUsage.
-	credit      time.Duration
-	normalUsage float64
+	// credit is what the partition may start beyond its window, as of creditedAt. It grows by creditRate a second.
+	credit                  time.Duration
+	creditRate, normalUsage float64
 	// Of this interval's arrivalCount calls, excessCount exceeded both the window and the credit.
 	arrivalCount, excessCount int
 	// excessFraction is their moving average. The partition isHeavy while that is over a half.
@@ -65,6 +65,8 @@ type share struct {
 	// Of periodElapsed, the partition was heavy for periodHeavy.
 	periodElapsed, periodHeavy time.Duration
 
+	// The partition has been busy for busyTime, less the time since in which it was not.
+	busyTime             time.Duration
 	exactFollowerPercent float64
 	refusalCount         uint64
 }
@@ -199,7 +201,7 @@ func (s *share) endInterval(now time.Time, elapsed time.Duration) observation {
 			result.readUsage = result.usage
 		}
 		s.normalUsage += state.baseline.unitRates.median * s.getUnitCost(kind).Seconds()
-		result.samples[kind], result.slowSamples[kind] = state.samples, state.slowSamples
+		result.unitRates[kind], result.samples[kind], result.slowSamples[kind] = state.unitRate, state.samples, state.slowSamples
 		if p99s := &state.baseline.p99s; p99s.count > 0 && (result.baselineSeconds == 0 || p99s.median < result.baselineSeconds) {
 			result.baselineSeconds = p99s.median
 		}

@@ -78,7 +78,7 @@ func (s *share) admitCall(now time.Time, call Call) (Ticket, Admission) {
 		s.recordInteractiveCall(now)
 	}
 	if elapsed := now.Sub(s.creditedAt); elapsed > 0 {
-		rate := normalHeadroom * s.normalUsage
+		rate := s.creditRate
 		s.credit = min(s.credit+time.Duration(rate*float64(min(elapsed, time.Second))), time.Duration(rate*float64(creditDuration)))
 		s.creditedAt = now
 	}
