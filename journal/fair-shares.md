@@ -96,9 +96,27 @@ A rate that is slightly too high fills every queue, so it has to be found by fee
 underestimated twofold, a neighbor waits twice as long, and the partition's rate falls by itself. It needs no trigger, and a stall changes nothing in it.
 
 The first design had rejected a window because a slow disk would make it refuse normal traffic. So a call may also start on a credit that grows at 1.25 times the partition's usual rate.
-The window is proportional to the neighbors' baseline, because the promise is. Feedback remains only to lend, and to take at most half.
+The window is proportional to the neighbors' baseline, because the promise is. Feedback remains only to lend, and to take at most three quarters.
 
 | Tried | Result | Now |
 | --- | --- | --- |
 | Equal windows for two overloaded partitions | 46% and 49% of the simulated node: a rate is a window divided by a latency | A weight makes their usages converge |
 | Learn a baseline once the backlog from before the window has drained | A neighbor's first calls ended in the same interval. Its baseline was 135 ms, and the window as large. | They are ignored for 60 ms more |
+| No credit without a usual rate | After a cutover on the `slow` profile, a partition with its neighbors' traffic had a median read of 21 to 37 ms for 5 s, instead of 6. The simulation gave a p99 of 144 ms. | It may make twice its neighbors' calls, and its reads stay at the leader for 0.4 s |
+| A client's stream waits up to 3 ms between messages while it is slow | A neighbor that shared the hot partition's client had a median read of 5.9 ms beside writes, and 3.5 with its own | Not beside a light partition: 3.7 to 3.8 ms |
+
+## Results
+
+`bench overload --profile reference` on a quiet machine of 32 cores, one run each, over the first 6 s of five times the capacity. No request of a neighbor failed. The capacity includes
+[follower reads](follower-reads.md), and the search for it can end early, so a goodput can exceed it. This build had a lowest window of a half, and a slow call took 1.6 times the baseline.
+
+| Overload | Capacity | Neighbors' read p99, ms | Worse of the read and write ratios | Goodput |
+| --- | --- | --- | --- | --- |
+| `gets` | 188,000/s | 6.7 to 10.6 | 1.59 | 138% |
+| `scans` | 92,000/s | 5.9 to 10.6 | 1.84 | 90% |
+| `writes` | 47,000/s | 5.8 to 9.9 | 1.75 | 48% |
+| `import`, five at once | 9 MB/s | 5.6 to 10.1 | 1.86 | 59% |
+| `graph` | 112,000/s | 5.5 to 13.3 | 2.41 | 70% |
+| `graph`, from a cutover | 109,000/s | 5.9 to 14.5 | 2.48 | 40% |
+
+The first second no longer differs from the others.
