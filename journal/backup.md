@@ -56,20 +56,25 @@ Each object is one `PutObject` of at most 128 MiB, or a manifest, so there is no
 
 ## Measurements
 
-Nine nodes and the command shared four cores of a machine with a load average of 50 to 100. `docs/performance.md` has the rates: each run of either command reached at least 106% of the move before it.
+Nine nodes and the command shared four cores of a machine with a load average of 50 to 100. The load average was about 30 for the second of these series:
 
-| CPU s/GB, 400 MB of `edges` | Nodes | Command |
-| --- | --- | --- |
-| Move | 25 to 27 | 0.1 |
-| Create | 17 | 2.3 |
-| Restore | 13 | 2.0 |
+| MB/s, three alternating runs | Move | Create | Restore |
+| --- | --- | --- | --- |
+| 700 MB of `small` in memory, first series | 186, 351, 459 | 426, 443, 542 | 340, 435, 511 |
+| The same, with later changes to exports and pacing | 282, 482, 366 | 648, 455, 493 | 298, 284, 366 |
+| 400 MB of `edges` on `reference`, first series | 110, 121, 93 | 117, 133, 118 | 157, 193, 141 |
+| The same, with those changes | 163, 111, 128 | 257, 358, 283 | 166, 143, 152 |
+| CPU s/GB of the nodes and of the command, in that last row | 14 to 17, 0.1 | 4 to 5, 2.3 | 12 to 13, 1.9 |
 
-The p99 ratios there are above 2 for a move too, because pacing cannot see that all processes share the cores. They say nothing about separate machines.
+The goal was 80% of a move's rate. The medians reach it, that of one restore series narrowly (81%); one restore had 59% of the move before it. The runs last 1 to 4 s, so their start counts.
+
+The p99 ratios in `docs/performance.md` are from the first series' code, and are above 2 for a move too. The probable cause is that all processes shared the cores. They say nothing about separate machines.
 
 - **Writeback.** With one sync for each file, on the nodes' disk, the write p99 during a backup was 21.5, 24.2 and 23.2 ms, against 7 to 8 ms idle. With writeback every 256 KiB it was 14.4, 49.9 and 19.5 ms.
   That is not conclusive. It stays because it bounds dirty pages.
 - **The rate limit** first allowed one file in flight, and reached 22 of 40 MB/s. Exports now run up to a second ahead of one download: 10 of 10, 40 of 40 and 141 of 150 MB/s.
 - **S3.** With SeaweedFS on the same cores, one run of 400 MB took 4.6 s to create and 2.3 s to restore.
+- `--all` took 3.4 s for 101 small partitions, and 1.6 s when repeated.
 - Debian's packages and dependencies, 347,000 records, were loaded, backed up to S3 and restored into another cluster with equal digests.
 
 ## Open
