@@ -21,7 +21,7 @@ const (
 	// The windows of a node's downloads together hold windowFactor times what its rate delivers in a round trip
 	// plus windowSlack. Some downloads are always waiting for their sender.
 	windowFactor = 1.5
-	windowSlack  = 4 * time.Millisecond
+	windowSlack  = 2 * time.Millisecond
 	// maxWindowBlocks bounds the blocks of one file between their grant and their write.
 	maxWindowBlocks = 64
 	// blockTimeout fails a download whose sender does not answer a grant.
@@ -248,7 +248,7 @@ func (d *download) readBlocks(
 			}
 			delay := c.recordArrival(expected.grantedAt, time.Duration(binary.BigEndian.Uint64(header)))
 			link.recordDelay(time.Now(), expected.sizeBytes, delay)
-			d.service.config.Budget.RecordReceiveDelay(delay)
+			d.service.config.Budget.RecordReceiveDelay(delay, expected.sizeBytes)
 			_, err := io.ReadFull(c.reader, b.data)
 			return err
 		})

@@ -15,6 +15,8 @@ const (
 	minBaselineWindows, maxBaselineWindows, baselineLifetimeTicks = 8, 80, 900
 	// Where requests fail without bulk work too, only the failures beyond failureTolerance times their share count.
 	failureTolerance = 1.5
+	// recentWindowCount windows show whether slow windows have become common without bulk work.
+	recentWindowCount = 12
 )
 
 // baseline holds the requests of one signal in the latest windows without bulk work: idle time and pauses.
@@ -31,7 +33,11 @@ type baselineWindow struct {
 }
 
 // baselineSummary has latencies in milliseconds, with clientDelayMs added.
-type baselineSummary struct{ p90, p99, failureShare float64 }
+type baselineSummary struct {
+	p90, p99, failureShare float64
+	// slowness is the mean of measureSlowness for the latest recentWindowCount, without the slowest.
+	slowness float64
+}
 
 func (b *baseline) addWindow(tick int64, requests histogram.Histogram) {
 	if requests.GetCount() == 0 {
@@ -58,13 +64,29 @@ func (b *baseline) getSummary() baselineSummary {
 			failureShare: max(float64(all.FailureCount)/float64(all.GetCount()),
 				float64(latest.FailureCount)/float64(latest.GetCount())),
 		}
+		var sum, highest float64
+		for _, window := range b.windows[max(len(b.windows)-recentWindowCount, 0):] {
+			slowness := b.summary.measureSlowness(&window.requests)
+			sum, highest = sum+slowness, max(highest, slowness)
+		}
+		b.summary.slowness = (sum - highest) / recentWindowCount
 	}
 	return *b.summary
 }
 
-// countSlow returns how many more of requests are slow than the baseline explains. The result can be negative.
-func (s baselineSummary) countSlow(requests *histogram.Histogram) float64 {
-	return float64(requests.CountAbove(slowRatio*s.p99-clientDelayMs)) - failureTolerance*s.failureShare*float64(requests.GetCount())
+// countSlow returns how many more of requests have failed, or have taken over ratio times the p99, than the baseline
+// explains. The result can be negative.
+func (s baselineSummary) countSlow(requests *histogram.Histogram, ratio float64) float64 {
+	return float64(requests.CountAbove(ratio*s.p99-clientDelayMs)) - failureTolerance*s.failureShare*float64(requests.GetCount())
+}
+
+// measureSlowness returns 0 for a window without a slow request, and 1 for one with getMaxSlowCount or more.
+func (s baselineSummary) measureSlowness(requests *histogram.Histogram) float64 {
+	return min(max(s.countSlow(requests, slowRatio), 0)/getMaxSlowCount(float64(requests.GetCount())), 1)
+}
+
+func getMaxSlowCount(requestCount float64) float64 {
+	return max(maxWindowSlowShare*requestCount, minSlowCount)
 }
 
 // estimateHeadroom returns the factor by which the rate of bulk work can change until the p99 reaches slowRatio, if

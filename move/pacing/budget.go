@@ -129,6 +129,8 @@ func (b *Budget) listDevices() []*device { return []*device{b.reads, b.sends, b.
 // RecordRequest counts a foreground request of any size that began at startedAt and has just ended. isFailed is
 // true if it timed out or was refused because of the load.
 func (b *Budget) RecordRequest(signal Signal, startedAt time.Time, isFailed bool) {
+	// The request has also waited in this node's incoming link, before startedAt.
+	latency := time.Since(startedAt) + b.receiveDelays.getCurrentDelay()
 	b.latencyMutex.Lock()
 	defer b.latencyMutex.Unlock()
 	requests := &b.input.requests[signal]
@@ -138,7 +140,7 @@ func (b *Budget) RecordRequest(signal Signal, startedAt time.Time, isFailed bool
 	if isFailed {
 		requests.FailureCount++
 	} else {
-		requests.Record(time.Since(startedAt))
+		requests.Record(latency)
 	}
 }
 
@@ -318,7 +320,7 @@ func (b *Budget) decideForGroup(now time.Time, tick int64, report *clusterpb.Pac
 	measuredPause := b.guard.scheduled
 	if b.guard.step(&input); measuredPause != (pause{}) && b.guard.scheduled != measuredPause {
 		b.config.Logger.Debug("pacing comparison", "window_ticks", measuredPause.tickCount, "used_mb", int(b.guard.meanUsage/1e6),
-			"read_limit_mb", int(b.guard.signals[ReadLatency].limit/1e6), "write_limit_mb", int(b.guard.signals[WriteLatency].limit/1e6))
+			"read_limit_mb", int(b.guard.signals[ReadLatency].getLimit()/1e6), "write_limit_mb", int(b.guard.signals[WriteLatency].getLimit()/1e6))
 	}
 	if limit, signal := b.guard.getLimit(); !math.IsInf(limit, 1) {
 		report.GroupBytesPerSecond, report.GroupSignal = limit, signal.String()

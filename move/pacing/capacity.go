@@ -11,8 +11,8 @@ const (
 	// A device is saturated if it has had a backlog for backlogSampleCount samples. A token bucket, such as a cloud
 	// disk's cap, shows no backlog. It is saturated if it has stalled in each of stalledSliceCount slices.
 	backlogSampleCount, stalledSliceCount, samplesPerSlice = 3, 3, 4
-	// Those stalls must cover minStalledShare of the time in which the permitted rate was not used.
-	minStalledShare = 0.7
+	// Those stalls must cover minExplainedShare of the time in which the permitted rate was not used.
+	minExplainedShare = 0.7
 	// A saturated device must also deliver minPeakShare of its most in the latest peakSampleCount. A stall with another
 	// cause fails that test, and a real fall of the capacity passes it within 2 s.
 	minPeakShare, peakSampleCount = 0.9, 56
@@ -157,7 +157,7 @@ func (c *capacity) isShortfallFromStalls(sampleCount int) bool {
 		stalledSeconds += sample.stallTime.Seconds()
 		unusedSeconds += sample.elapsed.Seconds() - sample.byteCount/sample.permitted
 	}
-	return stalledSeconds >= minStalledShare*unusedSeconds
+	return stalledSeconds >= minExplainedShare*unusedSeconds
 }
 
 // hasStallIn takes the index of a slice, which is 0 for the latest.

@@ -10,6 +10,10 @@ const (
 	minBytesPerSecond = 2 << 20
 	// A link has a backlog while three quarters of its blocks wait for minLinkBacklog.
 	minLinkBacklog = 1500 * time.Microsecond
+	// A block that has waited for linkDrainDelay more than targetLinkDelay counts twice against the link's limit.
+	targetLinkDelay, linkDrainDelay = 500 * time.Microsecond, 4 * time.Millisecond
+	// A longer delay than maxLinkDelay is more probably a stall of a process, which a request's own latency contains.
+	maxLinkDelay = 5 * time.Millisecond
 	// maxDelayCount bounds the delays that a link keeps for one sample.
 	maxDelayCount = 1024
 )
@@ -77,11 +81,22 @@ func (d *device) measureSample(now time.Time, elapsed time.Duration, isDisturbed
 type delayMeter struct {
 	mutex  sync.Mutex
 	delays []time.Duration
+	// currentDelay is the lower of the latest two delays. latestDelay was recorded at latestAt.
+	currentDelay, latestDelay time.Duration
+	latestAt                  time.Time
+}
+
+// getCurrentDelay returns how long a packet waits in the link's queue now.
+func (m *delayMeter) getCurrentDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return max(min(m.currentDelay, maxLinkDelay)-time.Since(m.latestAt), 0)
 }
 
 func (m *delayMeter) recordDelay(delay time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.currentDelay, m.latestDelay, m.latestAt = min(delay, m.latestDelay), delay, time.Now()
 	if len(m.delays) < maxDelayCount {
 		m.delays = append(m.delays, delay)
 	}
@@ -98,8 +113,14 @@ func (m *delayMeter) takeSample(sample *deviceSample) {
 	m.delays = m.delays[:0]
 }
 
-// RecordReceiveDelay takes the time for which a block that this node has received waited in the network.
-func (b *Budget) RecordReceiveDelay(delay time.Duration) { b.receiveDelays.recordDelay(delay) }
+// RecordReceiveDelay takes the time for which a block of blockBytes that this node has received waited in the network.
+// A late block delays the next grants, because the margin below the link's capacity drains a queue only slowly.
+func (b *Budget) RecordReceiveDelay(delay time.Duration, blockBytes int) {
+	b.receiveDelays.recordDelay(delay)
+	if share := float64(delay-targetLinkDelay) / float64(linkDrainDelay); share > 0 && b.config.FixedBytesPerSecond == 0 {
+		b.receives.bucket.addDebt(int(min(share, 1) * float64(blockBytes)))
+	}
+}
 
-// RecordSendDelay is RecordReceiveDelay for a block that this node has sent.
+// RecordSendDelay takes that time for a block that this node has sent.
 func (b *Budget) RecordSendDelay(delay time.Duration) { b.sendDelays.recordDelay(delay) }

@@ -89,15 +89,15 @@ func (g *guard) getLimit() (bytesPerSecond float64, signal Signal) {
 	if g.windowTicks == 0 {
 		return math.Inf(1), signal
 	}
-	if g.signals[WriteLatency].limit < g.signals[ReadLatency].limit {
+	if g.signals[WriteLatency].getLimit() < g.signals[ReadLatency].getLimit() {
 		signal = WriteLatency
 	}
-	return g.signals[signal].limit, signal
+	return g.signals[signal].getLimit(), signal
 }
 
 // getStartLimit returns the bytes per second at which the next bulk work would start.
 func (g *guard) getStartLimit() float64 {
-	limit := min(g.signals[ReadLatency].limit, g.signals[WriteLatency].limit)
+	limit := min(g.signals[ReadLatency].getLimit(), g.signals[WriteLatency].getLimit())
 	return max(min(limit, sustainedHeadroom*g.sustained), startBytesPerSecond)
 }
 
@@ -143,7 +143,7 @@ func (g *guard) endWindow(tick int64) {
 	}
 	if g.scheduled != (pause{}) && tick >= g.scheduled.getEndTick()+2*g.windowTicks {
 		for signal := 0; signal < len(g.signals) && g.windowUsage > 0; signal++ {
-			g.signals[signal].addPause(tick, g.paused[signal], g.meanUsage)
+			g.signals[signal].addPause(tick, g.paused[signal])
 		}
 		g.scheduled, g.paused = pause{}, [signalCount]histogram.Histogram{}
 	}
@@ -161,7 +161,10 @@ func (g *guard) addBusyWindow(tick int64) {
 	g.sustained = max(g.sustained, g.longUsage)
 	g.pauseCredit = min(g.pauseCredit+1.0/suspiciousPeriodWindows, maxPauseCredit)
 	for signal := range g.signals {
-		g.signals[signal].addWindow(tick, time.Duration(g.windowTicks)*tickDuration, g.window[signal], g.windowUsage)
+		g.signals[signal].addWindow(&busyWindow{
+			tick: tick, duration: time.Duration(g.windowTicks) * tickDuration, requests: g.window[signal],
+			usage: g.windowUsage, meanUsage: g.meanUsage,
+		})
 	}
 }
 
@@ -171,7 +174,7 @@ func (g *guard) schedulePause(tick int64) {
 	isUrgent, isDue := false, isPauseWindow(index, routinePeriodWindows)
 	for signal := range g.signals {
 		guarded := &g.signals[signal]
-		isUrgent = isUrgent || guarded.isHarmContinuous() || !guarded.hasBaseline() && g.window[signal].GetCount() > 1
+		isUrgent = isUrgent || guarded.delays.needsPause() || !guarded.hasBaseline() && g.window[signal].GetCount() > 1
 		isDue = isDue || guarded.isSuspicious() && isPauseWindow(index, suspiciousPeriodWindows)
 	}
 	if isUrgent && !isDue && g.pauseCredit >= 1 {

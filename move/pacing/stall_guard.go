@@ -1,0 +1,146 @@
+package pacing
+
+import (
+	"math"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/base/histogram"
+)
+
+const (
+	// A request is stalled if it fails, or takes over stalledRatio times the baseline's p99. The p99 is within that
+	// ratio while at most 1% are. The limit may fall above maxStalledShare, and aims at targetStalledShare.
+	stalledRatio, maxStalledShare, targetStalledShare = 2, 0.0075, 0.005
+	// maxAttributedStalledShare replaces maxStalledShare for stalls that an earlier reduction has made rarer.
+	maxAttributedStalledShare = 0.006
+	// A window has a stall above stalledWindowShare. A stall covers at most maxStallWindowCount: longer harm is
+	// left to the delayGuard.
+	stalledWindowShare, maxStallWindowCount = 0.02, 2
+	// Stalls are attributed to bulk work from minStallCount, if the probability that the baseline has missed all of
+	// them by chance is below maxStallChance.
+	minStallCount, maxStallChance = 3, 0.05
+	// The start of bulk work causes stalls that do not recur, as the heap grows. A first reduction therefore judges
+	// the evidence as if it had startWindowCount more windows without any.
+	startWindowCount = 30
+	// Evidence decays by 1/evidenceWindows in each window.
+	evidenceWindows = 300
+	// One reduction leaves between these shares of the rate.
+	minReduction, maxReduction = 0.5, 0.92
+	// The limit is at least minStallBytesPerSecond, because the attribution is only probable.
+	minStallBytesPerSecond = 16 << 20
+	// The limit rises slowly at first, and has doubled after recoveryTime without a stall.
+	recoveryTime = 12 * time.Second
+)
+
+// evidence sums the windows with bulk work since the latest reduction.
+type evidence struct {
+	windowCount, stallCount, requestCount, stalledCount float64
+	// usageSum adds the bytes per second of the windows.
+	usageSum float64
+	// slowestWindow has the most stalled requests.
+	slowestWindow histogram.Histogram
+}
+
+func (e evidence) getStalledShare() float64 { return e.stalledCount / max(e.requestCount, 1) }
+
+func (e evidence) getMeanUsage() float64 { return e.usageSum / e.windowCount }
+
+func (e *evidence) decay() {
+	for _, sum := range []*float64{&e.windowCount, &e.requestCount, &e.stalledCount, &e.usageSum, &e.stallCount} {
+		*sum *= 1 - 1.0/evidenceWindows
+	}
+}
+
+// stallGuard limits bulk work by rare stalls. They must be absent from enough of the baseline, and must become rarer
+// with the rate. Otherwise the reduction is reverted.
+type stallGuard struct {
+	// limit is in bytes per second, or +Inf.
+	limit    float64
+	evidence evidence
+	// stallWindowCount is the number of the latest consecutive windows with a stall, and quietTime follows the latest one.
+	stallWindowCount int
+	quietTime        time.Duration
+	// trialEvidence caused the first reduction of a limit that is finite.
+	trialEvidence evidence
+}
+
+func newStallGuard() stallGuard { return stallGuard{limit: math.Inf(1)} }
+
+func (g *stallGuard) isInTrial() bool { return !math.IsInf(g.limit, 1) }
+
+func (g *stallGuard) isSuspicious() bool {
+	return g.isInTrial() || g.evidence.stallCount > 1 && g.getJudgedShare() > maxStalledShare
+}
+
+func (g *stallGuard) getJudgedShare() float64 {
+	if g.isInTrial() {
+		return g.evidence.getStalledShare()
+	}
+	return g.evidence.getStalledShare() * g.evidence.windowCount / (g.evidence.windowCount + startWindowCount)
+}
+
+// addWindow reports whether a reduction has shown that the stalls have another cause.
+func (g *stallGuard) addWindow(window *busyWindow, baseline baselineSummary, baselineWindowCount int) (hasOtherCause bool) {
+	requestCount, stalledCount := float64(window.requests.GetCount()), baseline.countSlow(&window.requests, stalledRatio)
+	if g.stallWindowCount++; stalledCount <= stalledWindowShare*requestCount {
+		g.stallWindowCount = 0
+	} else if g.quietTime = 0; g.stallWindowCount > maxStallWindowCount {
+		return false
+	}
+	g.evidence.decay()
+	g.evidence.windowCount++
+	g.evidence.requestCount += requestCount
+	g.evidence.stalledCount += stalledCount
+	g.evidence.usageSum += window.usage
+	if g.stallWindowCount == 0 {
+		g.raiseLimit(window)
+		return g.judgeStalls(baselineWindowCount)
+	}
+	if g.stallWindowCount == 1 {
+		g.evidence.stallCount++
+	}
+	if stalledCount >= baseline.countSlow(&g.evidence.slowestWindow, stalledRatio) {
+		g.evidence.slowestWindow = window.requests
+	}
+	return false
+}
+
+func (g *stallGuard) raiseLimit(window *busyWindow) {
+	previous := g.quietTime.Seconds() / recoveryTime.Seconds()
+	if g.quietTime += window.duration; !g.isInTrial() ||
+		g.evidence.getStalledShare() > targetStalledShare && g.quietTime < recoveryTime/2 {
+		return
+	}
+	progress := g.quietTime.Seconds() / recoveryTime.Seconds()
+	if g.limit *= math.Exp2(progress*progress - previous*previous); g.limit >= g.trialEvidence.getMeanUsage() {
+		g.limit = math.Inf(1)
+	}
+}
+
+// judgeStalls runs between two stalls.
+func (g *stallGuard) judgeStalls(baselineWindowCount int) (hasOtherCause bool) {
+	observed, share := g.evidence, g.getJudgedShare()
+	if math.Round(observed.stallCount) < minStallCount {
+		return false
+	}
+	bulkShare := observed.windowCount / (observed.windowCount + float64(baselineWindowCount))
+	isSignificant := share > maxStalledShare && math.Pow(bulkShare, observed.stallCount) <= maxStallChance
+	usageRatio := observed.getMeanUsage() / g.trialEvidence.getMeanUsage()
+	isTrialReduced := g.isInTrial() && usageRatio < (1+minReduction)/2
+	// Whether the share is nearer to one that is proportional to the rate than to its old value.
+	hasTrialHelped := share <= math.Sqrt(usageRatio)*g.trialEvidence.getStalledShare()
+	switch {
+	case isTrialReduced && hasTrialHelped && share > maxAttributedStalledShare:
+		// The trial has attributed the stalls. The baseline is too short for that once they are near 1% of the requests.
+	case !isSignificant:
+		return false
+	case !g.isInTrial():
+		g.trialEvidence = observed
+	case isTrialReduced && !hasTrialHelped:
+		return true
+	}
+	factor := min(max(targetStalledShare/share, minReduction), maxReduction)
+	g.limit = max(min(g.limit, observed.getMeanUsage())*factor, minStallBytesPerSecond)
+	g.evidence, g.quietTime = evidence{}, 0
+	return false
+}
