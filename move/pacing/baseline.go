@@ -37,6 +37,8 @@ type baselineSummary struct {
 	p90, p99, failureShare float64
 	// slowness is the mean of measureSlowness for the latest recentWindowCount, without the slowest.
 	slowness float64
+	// stallCount of the windowCount windows have a stall. stalledShare is the share of all requests that are stalled.
+	windowCount, stallCount, stalledShare float64
 }
 
 func (b *baseline) addWindow(tick int64, requests histogram.Histogram) {
@@ -69,6 +71,12 @@ func (b *baseline) getSummary() baselineSummary {
 			slowness := b.summary.measureSlowness(&window.requests)
 			sum, highest = sum+slowness, max(highest, slowness)
 		}
+		for _, window := range b.windows {
+			if b.summary.windowCount++; b.summary.hasStall(&window.requests) {
+				b.summary.stallCount++
+			}
+		}
+		b.summary.stalledShare = max(b.summary.countSlow(&all, stalledRatio), 0) / float64(all.GetCount())
 		b.summary.slowness = (sum - highest) / recentWindowCount
 	}
 	return *b.summary
@@ -78,6 +86,10 @@ func (b *baseline) getSummary() baselineSummary {
 // explains. The result can be negative.
 func (s baselineSummary) countSlow(requests *histogram.Histogram, ratio float64) float64 {
 	return float64(requests.CountAbove(ratio*s.p99-clientDelayMs)) - failureTolerance*s.failureShare*float64(requests.GetCount())
+}
+
+func (s baselineSummary) hasStall(requests *histogram.Histogram) bool {
+	return s.countSlow(requests, stalledRatio) > stalledWindowShare*float64(requests.GetCount())
 }
 
 // measureSlowness returns 0 for a window without a slow request, and 1 for one with getMaxSlowCount or more.

@@ -194,7 +194,12 @@ func (b *Budget) Run(ctx context.Context) {
 	for dueAt := time.Now(); b.config.FixedBytesPerSecond == 0; {
 		now := time.Now()
 		remaining := b.step(now, now.Sub(dueAt) >= minProcessStall)
-		if dueAt = now.Add(remaining); notify.Sleep(ctx, time.Until(dueAt)) != nil {
+		wait := notify.WaitForWakeup
+		if remaining > heartbeatInterval {
+			// Without bulk work, a node that has no requests either may skip ticks.
+			wait = notify.WaitForNextPoll
+		}
+		if dueAt = now.Add(remaining); wait(ctx, nil, time.Until(dueAt)) != nil {
 			return
 		}
 	}

@@ -10,7 +10,7 @@ import (
 const (
 	// The limit settles where targetSlowShare more of the requests are slow than in the baseline. A window counts as at
 	// most maxWindowSlowShare, or minSlowCount requests, so that a stall weighs little.
-	targetSlowShare, maxWindowSlowShare, minSlowCount = 0.005, 0.04, 2
+	targetSlowShare, maxWindowSlowShare, minSlowCount = 0.003, 0.04, 2
 	// A window with that share lowers the logarithm of the limit by reductionGain. From half of it, the window is slow.
 	reductionGain, minSlowWindowSlowness = 0.06, 0.5
 	// While harm is continuous, each window also lowers it by severeGain times its share of slow requests.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 	"unsafe"
+
+	"github.com/porchester-graph/bulkmover/internal/base/histogram"
 )
 
 // guardModel drives a guard with 500 reads per tick. Bulk work uses what the guard permits of 250 MB/s, and adds a
@@ -14,6 +16,9 @@ type guardModel struct {
 	*guard
 	random *rand.Rand
 	tick   int64
+	// getDelayMs, if set, returns what is added to the latency of the request at index of a tick with rate bytes per second.
+	getDelayMs func(rate float64, index int) float64
+	latencies  histogram.Histogram
 }
 
 // runTicks returns the mean bytes per second. In stalledShare of the ticks, a stall of 5 to 100 ms has another cause.
@@ -34,7 +39,11 @@ func (m *guardModel) runTicks(tickCount int, hasBulkWork bool, stalledShare floa
 		}
 		for index := range requestCount {
 			latencyMs := (4+0.4*m.random.ExpFloat64())*(1+rate/deviceLimit/3) + max(stallMs-100*float64(index)/requestCount, 0)
+			if m.getDelayMs != nil {
+				latencyMs += m.getDelayMs(rate, index)
+			}
 			requests.Record(time.Duration(latencyMs * 1e6))
+			m.latencies.Record(time.Duration(latencyMs * 1e6))
 		}
 		m.step(&input)
 		m.tick++
@@ -61,6 +70,46 @@ func TestStallsOfANoisyHostCostAtMostATenthOfTheRate(t *testing.T) {
 			if t.Logf("stalls in %.2f of the ticks, %.2f before: %.0f MB/s", stalledShare, baselineShare, meanRate/megabyte); meanRate < 225*megabyte {
 				t.Error("expected at least 225 MB/s")
 			}
+		}
+	}
+}
+
+// runFirstMove returns the p99 ratio and the mean bytes per second of a move of 15 s.
+func (m *guardModel) runFirstMove() (ratio, meanRate float64) {
+	m.runTicks(120, false, 0)
+	baseline := m.latencies.GetQuantile(0.99)
+	m.latencies = histogram.Histogram{}
+	meanRate = m.runTicks(150, true, 0)
+	return m.latencies.GetQuantile(0.99) / baseline, meanRate
+}
+
+// The delay is that of a queue in front of a link: low until the rate nears the link's capacity.
+func TestFirstMoveSettlesJustBelowASharpRiseOfLatency(t *testing.T) {
+	t.Parallel()
+	const capacity = 265 * megabyte
+	for seed := range uint64(5) {
+		m := newGuardModel(seed)
+		m.getDelayMs = func(rate float64, _ int) float64 { return 0.1 * m.random.ExpFloat64() * rate / (capacity - rate) }
+		if ratio, rate := m.runFirstMove(); ratio > 2 || rate < 195*megabyte {
+			t.Errorf("seed %d: p99 ratio %.2f at %.0f MB/s; expected at most 2 at 195 MB/s or more", seed, ratio, rate/megabyte)
+		}
+	}
+}
+
+// A garbage collection stalls a sixth of a tick's requests: every 2 s, and in three more ticks as the move starts.
+func TestStallsThatTheBaselineHasTooDoNotLowerTheRate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		m := newGuardModel(seed)
+		startTick := m.tick + 120
+		m.getDelayMs = func(_ float64, index int) float64 {
+			if age := m.tick - startTick; index < 80 && (age%20 == 0 || age == 5 || age == 10 || age == 15) {
+				return 15
+			}
+			return 0
+		}
+		if _, rate := m.runFirstMove(); rate < 225*megabyte {
+			t.Errorf("seed %d: %.0f MB/s; expected 225 or more", seed, rate/megabyte)
 		}
 	}
 }

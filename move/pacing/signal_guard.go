@@ -47,7 +47,7 @@ func (g *signalGuard) addWindow(window *busyWindow) {
 	}
 	summary := g.baseline.getSummary()
 	g.delays.addWindow(window, summary)
-	if g.stalls.addWindow(window, summary, len(g.baseline.windows)) {
+	if g.stalls.addWindow(window, summary) {
 		g.acceptOtherCause(window.tick, g.stalls.evidence.slowestWindow)
 	}
 }

@@ -16,25 +16,27 @@ const (
 	// A window has a stall above stalledWindowShare. A stall covers at most maxStallWindowCount: longer harm is
 	// left to the delayGuard.
 	stalledWindowShare, maxStallWindowCount = 0.02, 2
-	// Stalls are attributed to bulk work from minStallCount, if the probability that the baseline has missed all of
-	// them by chance is below maxStallChance.
+	// Stalls are attributed to bulk work from minStallCount, if the probability that the baseline has had so few by
+	// chance is below maxStallChance.
 	minStallCount, maxStallChance = 3, 0.05
 	// The start of bulk work causes stalls that do not recur, as the heap grows. A first reduction therefore judges
 	// the evidence as if it had startWindowCount more windows without any.
-	startWindowCount = 30
+	startWindowCount = 80
 	// Evidence decays by 1/evidenceWindows in each window.
 	evidenceWindows = 300
 	// One reduction leaves between these shares of the rate.
 	minReduction, maxReduction = 0.5, 0.92
 	// The limit is at least minStallBytesPerSecond, because the attribution is only probable.
 	minStallBytesPerSecond = 16 << 20
-	// The limit rises slowly at first, and has doubled after recoveryTime without a stall.
+	// The limit rises slowly at first, and has doubled after a quietTime of recoveryTime.
 	recoveryTime = 12 * time.Second
 )
 
 // evidence sums the windows with bulk work since the latest reduction.
 type evidence struct {
-	windowCount, stallCount, requestCount, stalledCount float64
+	windowCount, stallCount, requestCount float64
+	// stalledCount omits the share that the baseline has too, which no reduction removes.
+	stalledCount float64
 	// usageSum adds the bytes per second of the windows.
 	usageSum float64
 	// slowestWindow has the most stalled requests.
@@ -57,9 +59,10 @@ type stallGuard struct {
 	// limit is in bytes per second, or +Inf.
 	limit    float64
 	evidence evidence
-	// stallWindowCount is the number of the latest consecutive windows with a stall, and quietTime follows the latest one.
+	// stallWindowCount is the number of the latest consecutive windows with a stall.
 	stallWindowCount int
-	quietTime        time.Duration
+	// quietTime has passed since the evidence was last above targetStalledShare at a stall, or since the latest reduction.
+	quietTime time.Duration
 	// trialEvidence caused the first reduction of a limit that is finite.
 	trialEvidence evidence
 }
@@ -80,24 +83,27 @@ func (g *stallGuard) getJudgedShare() float64 {
 }
 
 // addWindow reports whether a reduction has shown that the stalls have another cause.
-func (g *stallGuard) addWindow(window *busyWindow, baseline baselineSummary, baselineWindowCount int) (hasOtherCause bool) {
+func (g *stallGuard) addWindow(window *busyWindow, baseline baselineSummary) (hasOtherCause bool) {
 	requestCount, stalledCount := float64(window.requests.GetCount()), baseline.countSlow(&window.requests, stalledRatio)
-	if g.stallWindowCount++; stalledCount <= stalledWindowShare*requestCount {
+	if g.stallWindowCount++; !baseline.hasStall(&window.requests) {
 		g.stallWindowCount = 0
-	} else if g.quietTime = 0; g.stallWindowCount > maxStallWindowCount {
+	} else if g.stallWindowCount > maxStallWindowCount {
 		return false
 	}
 	g.evidence.decay()
 	g.evidence.windowCount++
 	g.evidence.requestCount += requestCount
-	g.evidence.stalledCount += stalledCount
+	g.evidence.stalledCount += stalledCount - baseline.stalledShare*requestCount
 	g.evidence.usageSum += window.usage
 	if g.stallWindowCount == 0 {
 		g.raiseLimit(window)
-		return g.judgeStalls(baselineWindowCount)
+		return g.judgeStalls(baseline, window.meanUsage)
 	}
 	if g.stallWindowCount == 1 {
 		g.evidence.stallCount++
+	}
+	if g.evidence.getStalledShare() > targetStalledShare {
+		g.quietTime = 0
 	}
 	if stalledCount >= baseline.countSlow(&g.evidence.slowestWindow, stalledRatio) {
 		g.evidence.slowestWindow = window.requests
@@ -117,14 +123,14 @@ func (g *stallGuard) raiseLimit(window *busyWindow) {
 	}
 }
 
-// judgeStalls runs between two stalls.
-func (g *stallGuard) judgeStalls(baselineWindowCount int) (hasOtherCause bool) {
+// judgeStalls runs between two stalls, at usage bytes per second.
+func (g *stallGuard) judgeStalls(baseline baselineSummary, usage float64) (hasOtherCause bool) {
 	observed, share := g.evidence, g.getJudgedShare()
 	if math.Round(observed.stallCount) < minStallCount {
 		return false
 	}
-	bulkShare := observed.windowCount / (observed.windowCount + float64(baselineWindowCount))
-	isSignificant := share > maxStalledShare && math.Pow(bulkShare, observed.stallCount) <= maxStallChance
+	bulkShare := observed.windowCount / (observed.windowCount + baseline.windowCount)
+	isSignificant := share > maxStalledShare && computeChance(observed.stallCount, baseline.stallCount, bulkShare) <= maxStallChance
 	usageRatio := observed.getMeanUsage() / g.trialEvidence.getMeanUsage()
 	isTrialReduced := g.isInTrial() && usageRatio < (1+minReduction)/2
 	// Whether the share is nearer to one that is proportional to the rate than to its old value.
@@ -135,12 +141,24 @@ func (g *stallGuard) judgeStalls(baselineWindowCount int) (hasOtherCause bool) {
 	case !isSignificant:
 		return false
 	case !g.isInTrial():
-		g.trialEvidence = observed
+		// The mean can include the search at the start of the work.
+		g.trialEvidence, g.trialEvidence.usageSum = observed, max(observed.usageSum, usage*observed.windowCount)
 	case isTrialReduced && !hasTrialHelped:
 		return true
 	}
 	factor := min(max(targetStalledShare/share, minReduction), maxReduction)
-	g.limit = max(min(g.limit, observed.getMeanUsage())*factor, minStallBytesPerSecond)
+	g.limit = max(min(g.limit, max(usage, observed.getMeanUsage()))*factor, minStallBytesPerSecond)
 	g.evidence, g.quietTime = evidence{}, 0
 	return false
+}
+
+// computeChance returns the probability that at most baselineCount stalls come before the last of bulkCount others, if
+// each falls into the time with bulk work with the probability bulkShare.
+func computeChance(bulkCount, baselineCount, bulkShare float64) (chance float64) {
+	term := math.Pow(bulkShare, bulkCount)
+	for index := 0.0; index <= baselineCount; index++ {
+		chance += term
+		term *= (1 - bulkShare) * (bulkCount + index) / (index + 1)
+	}
+	return chance
 }
