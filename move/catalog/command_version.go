@@ -1,11 +1,15 @@
 package catalog
 
-import "github.com/porchester-graph/bulkmover/api/clusterpb"
+import (
+	"slices"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+)
 
 // GetIntroducingVersion returns the lowest cluster version whose binaries know the kind of command and every field
 // that it sets. A kind that is not listed here is new. A new field of a listed kind needs a case of its own.
 func GetIntroducingVersion(command *clusterpb.Command) uint32 {
-	if namesControlStart(command) || namesRange(command) {
+	if namesControlStart(command) || namesRange(command) || hasProvisionalSummary(command) {
 		return clusterpb.ClusterVersion5
 	}
 	switch command.GetKind().(type) {
@@ -42,4 +46,11 @@ func GetIntroducingVersion(command *clusterpb.Command) uint32 {
 	default:
 		return clusterpb.ClusterVersion5
 	}
+}
+
+func hasProvisionalSummary(command *clusterpb.Command) bool {
+	commit, transfer := command.GetCommitMove(), command.GetIngest().GetTransfer()
+	return commit.GetSummary().IsProvisional() || commit.GetDestinationSummary().IsProvisional() ||
+		command.GetActivate().GetSummary().IsProvisional() || transfer.GetChanges().GetExporterSummary().IsProvisional() ||
+		slices.ContainsFunc(transfer.GetChunks(), func(chunk *clusterpb.Chunk) bool { return chunk.GetSummary().IsProvisional() })
 }
