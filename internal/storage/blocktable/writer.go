@@ -76,6 +76,9 @@ func NewWriter(output io.Writer, options *sstable.WriterOptions, visitWritten fu
 // Close releases the compressor. It does not finish the table.
 func (w *Writer) Close() { w.compressor.Close() }
 
+// IsEmpty reports whether no record has been added, and no call has failed.
+func (w *Writer) IsEmpty() bool { return w.err == nil && w.blockCount == 0 && w.keys.Rows() == 0 }
+
 // EstimateSize returns about the size that the table would have if it were finished now. It does not compress the open block.
 func (w *Writer) EstimateSize() int {
 	return int(w.sizeBytes) + w.blockBytes + len(w.lastKey) + w.maxKeyBytes + w.indexBytes + w.index.Size() + metadataBytes

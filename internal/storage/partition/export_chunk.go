@@ -11,7 +11,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/blocktable"
 	"github.com/porchester-graph/bulkmover/move"
-	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -37,24 +36,19 @@ func (v *View) ExportChunk(
 		return nil, nil, err
 	}
 	v.store.deferral.renewAt(time.Now())
-	var hasher digest.Hasher
-	buffer := &move.Buffer{}
-	// The summary is computed from the finished blocks, so it also covers a fault in their encoding.
-	writer := blocktable.NewWriter(buffer, &v.store.engine.writerOptions, func(dataKey, value []byte) {
-		hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(chunk.Summary)
-	})
-	defer writer.Close()
-	copier := &chunkCopier{writer: writer, keyRange: chunk.Range, maxBytes: maxBytes}
-	if err = v.copyRecords(copier, &pacingMeter{ctx: ctx, pacer: pacer}); err == nil && copier.contentBytes > 0 {
-		if err = writer.Finish(); err == nil {
-			chunk.File = buffer.DescribeFile()
-			return chunk, buffer, nil
-		}
-	}
-	if buffer.Release(); err != nil {
+	builder := v.store.engine.newChunkBuilder()
+	defer builder.Discard()
+	copier := &chunkCopier{writer: builder.writer, keyRange: chunk.Range, maxBytes: maxBytes}
+	if err := v.copyRecords(copier, &pacingMeter{ctx: ctx, pacer: pacer}); err != nil {
 		return nil, nil, err
 	}
-	return chunk, nil, nil
+	built, buffer, err := builder.Finish(chunk.Range)
+	if err != nil {
+		return nil, nil, err
+	}
+	chunk.File = built.File
+	chunk.Summary.Add(built.Summary)
+	return chunk, buffer, nil
 }
 
 // chunkCopier writes records until the chunk is full, and then lowers keyRange.End.

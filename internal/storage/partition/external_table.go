@@ -20,7 +20,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
-// This file builds and reads transfer files without a store, as backups and bulk loads do.
+// This file reads transfer files without a store, as backups and bulk loads do.
 
 // getTableEngine returns an engine that has only the options of tables. It cannot open a store.
 var getTableEngine = sync.OnceValue(func() *Engine {
@@ -28,42 +28,6 @@ var getTableEngine = sync.OnceValue(func() *Engine {
 	engine.initializeOptions()
 	return engine
 })
-
-// ChunkBuilder builds the file of one chunk in memory. One goroutine uses it, and must call Discard, also after Finish.
-type ChunkBuilder struct {
-	table   *tableBuilder
-	summary *clusterpb.Summary
-	hasher  digest.Hasher
-	dataKey []byte
-}
-
-// NewChunkBuilder returns a builder without records.
-func NewChunkBuilder() *ChunkBuilder {
-	return &ChunkBuilder{table: getTableEngine().newTableBuilder(), summary: &clusterpb.Summary{}}
-}
-
-// AddRecord fails unless key is above every earlier one. It retains neither argument.
-func (b *ChunkBuilder) AddRecord(key, value []byte) error {
-	b.dataKey = appendDataKey(b.dataKey[:0], key)
-	b.hasher.HashRecord(key, value).AddTo(b.summary)
-	return b.table.writer.Set(b.dataKey, value)
-}
-
-// EstimateFileBytes returns about the size that the file would have now.
-func (b *ChunkBuilder) EstimateFileBytes() uint64 { return b.table.writer.Raw().EstimatedSize() }
-
-// Finish returns the chunk of keyRange, which must contain every added key. The caller must release the buffer. Without
-// a record, the chunk has no File and the buffer is nil.
-func (b *ChunkBuilder) Finish(keyRange *clusterpb.KeyRange) (_ *clusterpb.Chunk, buffer *move.Buffer, err error) {
-	chunk := &clusterpb.Chunk{Range: keyRange, Summary: b.summary}
-	if b.summary.KeyCount > 0 {
-		chunk.File, buffer, err = b.table.finish()
-	}
-	return chunk, buffer, err
-}
-
-// Discard releases an unfinished file.
-func (b *ChunkBuilder) Discard() { b.table.discard() }
 
 // ScanExternalTable visits the records and deletions of a transfer file from outside the cluster, in key order. It
 // fails for a table that no exporter could have built. The key and value are valid only during the call.
