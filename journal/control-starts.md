@@ -38,12 +38,16 @@ refused once, and then waits for one poll and one retry, about 100 ms.
 The simulation exempts these faults only at cluster version 4, whose catalog cannot store a start. All of 300,000 seeds pass, half of them at version 5. It has no
 waiting logs, so step 4 has only unit tests. `TestRestoredControlGroupExcludesItsAbandonedCommandsAndRecords` runs both faults on real processes.
 
-Later changes to the simulation's draws found two more faults, in 3 of about 400,000 seeds:
+Later changes to the simulation's draws found two more faults, in three seeds:
 
 | Fault | Rule |
 | --- | --- |
 | A data group and earlier records are restored, and bring a dropped partition back. Later records, with the drop, then return, and find no unknown operation. | Records are old if the group has completed a recovery that they lack, and owns a copy that they have ended. |
 | A poll discards an incoming copy because its partition has moved on, while a restore has just destroyed the later copies. | The discard needs a linearizable read of each range at its owner, as the release of a kept copy does. |
+
+After these fixes, 100,000 seeds with splits pass, and one of 300,000 without them fails. In seed 40716 a source delivers an abort 226 steps after it decided it. Meanwhile the
+partition has moved to a third group, which is then restored to before that move. The abort deletes the outdated copy at its destination, which was the last. The
+source knows nothing of the later owner's disks, so this is not fixed, and the check does not exempt it.
 
 ## For a rebuild of the control group
 
