@@ -199,7 +199,7 @@ node. It ignores $` + endpointsVariable + `.`,
 		config.DownNodeIDs = mapSlice(downNodeIDs, func(id uint) uint64 { return uint64(id) })
 		return runMoveBenchmark(cmd, config, outputDirectory, cluster.json)
 	}
-	cmd.AddCommand(newBenchTrafficCommand(), newBenchMergeCommand(), newBenchOverloadCommand(),
+	cmd.AddCommand(newBenchTrafficCommand(), newBenchMergeCommand(), newBenchOverloadCommand(), newBenchReliefCommand(),
 		newBenchSendOverloadCommand())
 	return cmd
 }

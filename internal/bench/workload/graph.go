@@ -17,7 +17,8 @@ const (
 	// Degrees are powers of two. Half of the edges belong to vertices of minDegree, and about 5% to each higher degree.
 	minDegree, maxDegree = 4, 4096
 	splitsPerVertex      = 16
-	vertexPrefixBytes    = namespaceBytes + 6
+	// VertexPrefixBytes is the length of the start that the keys of one vertex share.
+	VertexPrefixBytes = namespaceBytes + 6
 
 	// One write in writesPerDeletion deletes its key.
 	writesPerDeletion = 4
@@ -86,7 +87,7 @@ func (m *Model) deleteKey(ctx context.Context, store Store, index uint64) error 
 	return target.Delete(ctx, m.Partition, m.GetKey(index))
 }
 
-// writeEdgeBatch writes the key at index, and some keys of other vertices that always accompany it, in one batch.
+// writeEdgeBatch writes the key at index, and some keys that always accompany it, in one batch.
 func (m *Model) writeEdgeBatch(ctx context.Context, store Store, index uint64, _ *[]byte) error {
 	var ids [edgeBatchKeyCount]writeID
 	mutations := make([]*bulkmoverpb.Mutation, len(ids))
@@ -96,13 +97,21 @@ func (m *Model) writeEdgeBatch(ctx context.Context, store Store, index uint64, _
 		if !mutations[position].Delete {
 			mutations[position].Value = m.appendValue(nil, index, ids[position].generation)
 		}
-		index = m.hashIndex(index, saltBatch) % m.KeyCount
+		index = m.getNextBatchIndex(index)
 	}
 	err := store.Batch(ctx, m.Partition, mutations)
 	for _, id := range ids {
 		m.finishWrite(id, err)
 	}
 	return err
+}
+
+func (m *Model) getNextBatchIndex(index uint64) uint64 {
+	if !m.KeepsBatchesInVertex {
+		return m.hashIndex(index, saltBatch) % m.KeyCount
+	}
+	vertex := m.findVertex(index)
+	return vertex.start + (index+1-vertex.start)%(min(vertex.end, m.KeyCount)-vertex.start)
 }
 
 // scanVertex reads one page of the edges of the vertex that index belongs to, and checks the answer.
@@ -115,7 +124,7 @@ func (m *Model) scanVertex(ctx context.Context, store Store, index uint64, _ *[]
 		confirmedBefore[ordinal] = m.beginRead(vertex.start + ordinal)
 	}
 	page, err := store.Scan(ctx, &bulkmoverpb.ScanRequest{
-		Partition: m.Partition, Prefix: m.GetKey(index)[:vertexPrefixBytes], Limit: vertexScanLimit,
+		Partition: m.Partition, Prefix: m.GetKey(index)[:VertexPrefixBytes], Limit: vertexScanLimit,
 	})
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ func TestVerticesHaveHeavyTailedDegreesAndOwnPrefixes(t *testing.T) {
 	for index := range dataset.KeyCount {
 		vertex, key := dataset.findVertex(index), dataset.GetKey(index)
 		edgeCountByDegree[vertex.end-vertex.start]++
-		isNewPrefix := !bytes.Equal(key[:vertexPrefixBytes], previousKey[:vertexPrefixBytes])
+		isNewPrefix := !bytes.Equal(key[:VertexPrefixBytes], previousKey[:VertexPrefixBytes])
 		if parsed, isValid := dataset.parseKey(key); !isValid || parsed != index ||
 			bytes.Compare(previousKey, key) >= 0 || isNewPrefix != (index == vertex.start) {
 			t.Fatalf(

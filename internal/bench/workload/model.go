@@ -38,6 +38,10 @@ const (
 // confirmed before the read began. A write with an unknown outcome may take effect at any later time.
 type Model struct {
 	*Dataset
+	// KeepsBatchesInVertex makes a graph's batches write the edges of one vertex instead of several, as an atomic prefix of
+	// VertexPrefixBytes requires. It must be set before the traffic starts.
+	KeepsBatchesInVertex bool
+
 	shards [modelShardCount]modelShard
 
 	// The totals take the highest confirmed generation of each key as its value.
