@@ -76,7 +76,7 @@ The simulator splits ranges under all of its faults, and crashes nodes after the
 
 - **Three seeds broke the transfer invariant.** The mover of an aborted move outlived it, and sent a change batch from after a later split, which lacked the removed keys. That move could not commit, but a backup's chain
   could have passed a split in the same way. A session that is no repair now treats a split like the floor of the change index.
-- **Seed 627 exceeds the simulator's bound on the log, and is not fixed.** Six ranges were moving into a group whose leader applied slowly. The log held 814 ingests and 553 repeated
+- **Seed 627 exceeds the simulator's bound on the log, and is not fixed.** Six ranges were moving into a group whose leader applied slowly, and the source had changed its leader 398 times. The log held 814 ingests and 553 repeated
   `BeginIncoming` commands, many from stale movers, and no command of a split. The log's cap does not refuse catalog commands.
 
 | Rule removed | Failing seeds of 100 | Also fails |
