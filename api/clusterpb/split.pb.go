@@ -293,7 +293,7 @@ func (x *SplitPartition) GetParentOperationId() uint64 {
 	return 0
 }
 
-// SetAtomicPrefix has no effect unless id is above that of the partition's previous one.
+// SetAtomicPrefix has no effect unless id is above that of the partition's previous one, and of its owning operation.
 type SetAtomicPrefix struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Partition     string                  `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`

@@ -108,7 +108,8 @@ func (c *Catalog) setAtomicPrefix(command *clusterpb.SetAtomicPrefix) error {
 		return messagepb.NewInvalid("this group does not own partition %q", name)
 	}
 	store := c.state.Stores[record.StoreId]
-	if command.Id <= store.Range.GetAtomicPrefixId() {
+	// A command from before the owning operation can be a delayed one for a dropped partition of that name.
+	if command.Id <= max(store.Range.GetAtomicPrefixId(), getOwningOperationID(record)) {
 		return nil
 	}
 	if record.OutgoingMoveId != 0 {
@@ -133,8 +134,10 @@ func (o Ownership) CheckWrite(write *clusterpb.Write) error {
 		return nil
 	}
 	keys := write.ListKeys()
+	// The range of the first mutation has the result of an earlier attempt, so only that range may refuse the prefixes.
+	checksPrefixes := !write.AllowsAnyPrefixes && (len(write.Mutations) == 0 || o.Bounds.ContainsKey(write.Mutations[0].Key))
 	for _, key := range keys {
-		if !write.AllowsAnyPrefixes && !o.AtomicPrefix.HasSamePrefix(keys[0], key) {
+		if checksPrefixes && !o.AtomicPrefix.HasSamePrefix(keys[0], key) {
 			return messagepb.NewCrossPrefixRefusal(write.Partition, o.AtomicPrefix, keys[0], key)
 		}
 	}

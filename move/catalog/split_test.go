@@ -187,3 +187,9 @@ func TestForcedRecoveryQuarantinesAWiderPreparedCopy(t *testing.T) {
 	c.requireEffect(newRangeOwnership(map[string]uint64{"p": 3}), Effect{})
 	c.requireRefused(invalid, newActivate("p", 3))
 }
+
+func TestDelayedAtomicPrefixDoesNotApplyToALaterCreation(t *testing.T) {
+	c := newVersion5Catalog(t)
+	c.requireAccepted(newCreate("p", 1), newDrop("p", 3), newCreate("p", 4), newSetPrefix("p", 2, twoBytePrefix))
+	c.requireAccepted(newKeyedWrite("p", "aa", "zz"))
+}
