@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,10 +19,11 @@ const (
 	proxyStreamWindowBytes = 2 * maxUnreservedResponseBytes
 )
 
-// responseLimit is in the context of a forwarded read, whose attempts run one at a time.
+// responseLimit is in the context of a forwarded read. The parts of a MultiGet for several ranges run concurrently.
 type responseLimit struct {
+	maxBytes int
 	// rejectedBytes is the size of a response that exceeded maxBytes, or 0.
-	maxBytes, rejectedBytes int
+	rejectedBytes atomic.Int64
 }
 
 type responseLimitKey struct{}
@@ -39,7 +41,10 @@ func applyResponseLimit(
 	err := invoke(ctx, method, request, response, connection, options...)
 	if status.Code(err) == codes.ResourceExhausted {
 		// gRPC reports the size only in this text. Any other text leaves rejectedBytes unchanged.
-		_, _ = fmt.Sscanf(status.Convert(err).Message(), "grpc: received message larger than max (%d", &limit.rejectedBytes)
+		var sizeBytes int64
+		if _, err := fmt.Sscanf(status.Convert(err).Message(), "grpc: received message larger than max (%d", &sizeBytes); err == nil {
+			limit.rejectedBytes.Store(sizeBytes)
+		}
 	}
 	return err
 }
@@ -51,10 +56,11 @@ func readWithReservation(
 	for maxBytes, hasRepeated := maxUnreservedResponseBytes, false; ; hasRepeated = true {
 		limit := &responseLimit{maxBytes: maxBytes}
 		err := read(context.WithValue(ctx, responseLimitKey{}, limit))
-		if err == nil || limit.rejectedBytes <= maxBytes || limit.rejectedBytes > bulkmoverpb.MaxMessageBytes {
+		rejectedBytes := int(limit.rejectedBytes.Load())
+		if err == nil || rejectedBytes <= maxBytes || rejectedBytes > bulkmoverpb.MaxMessageBytes {
 			return err
 		}
-		if maxBytes = limit.rejectedBytes; hasRepeated {
+		if maxBytes = rejectedBytes; hasRepeated {
 			maxBytes = min(2*maxBytes, bulkmoverpb.MaxMessageBytes) // The response grows between the attempts.
 		}
 		if err := reserve(ctx, maxBytes); err != nil {
