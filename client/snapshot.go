@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 var (
@@ -24,7 +25,7 @@ var (
 // for concurrent use, and renews its leases in the background until it or its Client is closed.
 type Snapshot struct {
 	partition string
-	// ranges is in key order, and covers all keys.
+	// ranges is in key order. It covers all keys, unless it is from OpenRangeSnapshot.
 	ranges []*rangeSnapshot
 }
 
@@ -46,6 +47,20 @@ func (c *Client) OpenSnapshot(ctx context.Context, partition string) (*Snapshot,
 	return s, nil
 }
 
+// OpenRangeSnapshot is OpenSnapshot for the range that holds key. It needs no other range, and refuses a page that starts in one.
+func (c *Client) OpenRangeSnapshot(ctx context.Context, partition string, key []byte) (*Snapshot, error) {
+	for {
+		part, err := c.openRangeSnapshot(ctx, partition, key)
+		if err != nil {
+			return nil, err
+		}
+		if part.opened.Bounds.ContainsKey(key) || messagepb.IsRangeName(partition) {
+			return &Snapshot{partition: partition, ranges: []*rangeSnapshot{part}}, nil
+		}
+		part.close() // The response has shown the client a later boundary.
+	}
+}
+
 // GetVersion returns the partition's version in the snapshot, which is the sum of its ranges' versions.
 func (s *Snapshot) GetVersion() (version uint64) {
 	for _, part := range s.ranges {
@@ -58,9 +73,9 @@ func (s *Snapshot) GetVersion() (version uint64) {
 func (s *Snapshot) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	response := &bulkmoverpb.ScanResponse{}
 	if err := skipEmptyPages(cmp.Or(request, &bulkmoverpb.ScanRequest{}), response, func(request *bulkmoverpb.ScanRequest) error {
-		part := s.ranges[sort.Search(len(s.ranges), func(index int) bool {
-			return bytes.Compare(s.ranges[index].opened.Bounds.GetStartKey(), getScanStart(request)) > 0
-		})-1]
+		part := s.ranges[sort.Search(len(s.ranges)-1, func(index int) bool {
+			return bytes.Compare(s.ranges[index+1].opened.Bounds.GetStartKey(), getScanStart(request)) > 0
+		})]
 		if request.Partition == "" || request.Partition == s.partition {
 			request = copyWithPartition(request, part.name)
 		}

@@ -1971,8 +1971,10 @@ type PartitionRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// For DropPartition, from GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Lets DropPartition drop a partition of which some ranges are lost, as after RebuildGroup, and others are not.
+	DropsIntactRanges bool `protobuf:"varint,450,opt,name=drops_intact_ranges,json=dropsIntactRanges,proto3" json:"drops_intact_ranges,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionRequest) Reset() {
@@ -2017,6 +2019,13 @@ func (x *PartitionRequest) GetSequenceNumber() uint64 {
 		return x.SequenceNumber
 	}
 	return 0
+}
+
+func (x *PartitionRequest) GetDropsIntactRanges() bool {
+	if x != nil {
+		return x.DropsIntactRanges
+	}
+	return false
 }
 
 type ListPartitionsRequest struct {
@@ -4535,10 +4544,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"O\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x80\x01\n" +
 	"\x10PartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x80\x01\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\x12/\n" +
+	"\x13drops_intact_ranges\x18\xc2\x03 \x01(\bR\x11dropsIntactRanges\"\x80\x01\n" +
 	"\x15ListPartitionsRequest\x12+\n" +
 	"\x11allow_unavailable\x18\x01 \x01(\bR\x10allowUnavailable\x12\x1d\n" +
 	"\n" +

@@ -24,16 +24,20 @@ const (
 
 func newExportCommand() *cobra.Command {
 	var omitsSnapshot bool
+	var exceptedGroup uint64
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "export PARTITION",
 		Short: "Print a partition's records as JSON Lines, in key order",
 		Long: `Print a partition's records as JSON Lines, in key order. A key or value that is not UTF-8 is
-printed as "key_base64" or "value_base64". All records are from one snapshot, also while the
-partition is being written. If that snapshot is lost, as when its node restarts, the export fails.`,
+printed as "key_base64" or "value_base64". The records of each range are from one snapshot, also while
+the partition is being written. If that snapshot is lost, as when its node restarts, the export fails.`,
 		Example: "  bulkmover export users > users.jsonl",
 		Args:    requireArguments("PARTITION"),
 	}, func(in *invocation) error {
 		name, scanAll := in.arguments[0], in.client.ScanAll
+		if exceptedGroup != 0 {
+			return in.exportOtherRanges(name, exceptedGroup)
+		}
 		checkSamePartition, err := in.identifyPartition(name)
 		if err != nil {
 			return err
@@ -54,6 +58,8 @@ partition is being written. If that snapshot is lost, as when its node restarts,
 	})
 	cmd.Flags().BoolVar(&omitsSnapshot, "no-snapshot", false,
 		"read each page at its own version, which survives a node's failure but can split a concurrent batch")
+	cmd.Flags().Uint64Var(&exceptedGroup, "except-group", 0, "omit the ranges of group `G`, which is lost")
+	cmd.MarkFlagsMutuallyExclusive("no-snapshot", "except-group")
 	return cmd
 }
 

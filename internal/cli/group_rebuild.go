@@ -20,7 +20,8 @@ They wait for this command, because their volumes may only be unmounted.
 
 The group's earlier disks then count as old. If they return, "bulkmover node export" saves their partitions, and
 "bulkmover group accept-restore" goes back to them, without what the rebuilt group has received.
-Afterwards, drop, create and import each partition that "bulkmover partition list" marks as unavailable.`,
+Afterwards, drop, create and import each partition that "bulkmover partition list" marks as unavailable.
+If one has ranges in other groups, first save those with "bulkmover export --except-group".`,
 		Example: "  bulkmover group rebuild 2 --yes",
 		Args:    requireArguments("GROUP"),
 	}, func(in *invocation, group uint64) error {

@@ -175,7 +175,7 @@ func runPartitionShow(in *invocation) error {
 }
 
 func newPartitionDropCommand() *cobra.Command {
-	var isConfirmed bool
+	var isConfirmed, dropsIntactRanges bool
 	cmd := newClientCommand(&cobra.Command{
 		Use:     "drop NAME --yes",
 		Short:   "Delete a partition and all of its records",
@@ -186,7 +186,8 @@ func newPartitionDropCommand() *cobra.Command {
 		if !isConfirmed {
 			return newUsageError("dropping partition %q deletes all of its records; pass --yes to confirm", name)
 		}
-		if _, err := in.client.Admin().DropPartition(in.ctx, &bulkmoverpb.PartitionRequest{Name: name}); err != nil {
+		request := &bulkmoverpb.PartitionRequest{Name: name, DropsIntactRanges: dropsIntactRanges}
+		if _, err := in.client.Admin().DropPartition(in.ctx, request); err != nil {
 			return err
 		}
 		return in.printResult(map[string]any{"name": name, "dropped": true}, func(table *textTable) {
@@ -194,6 +195,7 @@ func newPartitionDropCommand() *cobra.Command {
 		})
 	})
 	cmd.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the deletion")
+	cmd.Flags().BoolVar(&dropsIntactRanges, "with-intact-ranges", false, "if a rebuilt group has lost some ranges, delete the others too")
 	return cmd
 }
 

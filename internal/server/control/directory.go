@@ -203,6 +203,11 @@ func (a *orderedAction) dropPartition(
 	if err := a.checkRecordsCurrent(ctx); err != nil {
 		return nil, err
 	}
+	if !request.DropsIntactRanges {
+		if err := a.checkNotPartlyLost(ctx, request.Name); err != nil {
+			return nil, err
+		}
+	}
 	var intents []*partitionIntent
 	err := a.commitChanges(func(changes *changeSet) error {
 		entries := a.getRecordsView().ListEntries(request.Name)
