@@ -128,3 +128,31 @@ hook that bulk scans already had. That hook also names the tables of the view's 
 - The pacer is charged the bytes that are read from files, and at least a quarter of the decompressed ones. It was charged logical bytes, which for `graph` is 2.3 times what the disk delivers.
 - Reads of a fixed 252 KiB failed the test of repeated scans, whose steps are 128 KiB. They now grow with the bytes read so far.
 - A first index had each block's whole last key, which would have doubled a table of 16 KiB keys. It has Pebble's short separators.
+
+### In real nodes
+
+Nine nodes shared four cores, with TLS, files in memory and no traffic: `bench --idle --tls --shape graph --size 500MB`, loaded anew for each run, in the order merged, Pebble, merged.
+The figures are CPU s/GB. The last row is from a store of 600 MB without TLS, on a busier machine.
+
+| | Through Pebble | Merged |
+| --- | --- | --- |
+| Both source followers of a move | 10.5 | 2.4, 2.7 |
+| Its rate in MB/s | 219 | 442, 435 |
+| `partition verify`, on each follower | 5.0, 5.3 | 2.0, 2.0, 2.1, 2.2 |
+| `export`, on the leader | 13.4 | 5.2, 5.8 |
+
+The move costs less than the benchmark above, probably because more blocks of this smaller store were copied whole. A store that a move had built took 1.7.
+
+An unlimited page of a snapshot switches to the merge after its first 32 KiB, and holds its records in wire format. The two changes were not measured apart. Of what remains, 3.6 s/GB are in the
+handler, and the rest is gRPC and the collection of each page's buffer.
+
+With `blobs`, each source follower takes 1.5 s/GB, and each destination follower, which also forwards, 2.0 to 2.5. Of that, 0.5 to 0.6 is encryption, and 0.4 the write to a file system in memory.
+
+### Not built
+
+| Option | Why not |
+| --- | --- |
+| The source sends its compressed blocks, and a destination follower merges them | A prototype cost the source 0.5 s/GB with TLS. It moves the same 4 s/GB to the group whose latency is promised, adds a step and a second holder to each chunk, and raises no rate. It is the only known way to reach 2 s/GB at the source when most blocks are overwritten. |
+| An own encoder for the key column | Pebble's takes about 0.7 of the 4.2 s/GB. Half of that does not pay for more of the format in this code. |
+| Sending and staging without their copies | They take 0.11 and 0.08 s/GB, and staging could omit its copy only where the link's blocks are as large as the disk's. |
+| Shorter waits of a tiny move | `move start` of one record took 43 to 56 ms, the command's start included. |
