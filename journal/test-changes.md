@@ -355,3 +355,8 @@ Three tests changed only in how they build a fixture: `TestSharedWriterNeverReus
 
 The simulated groups now start at the current cluster version, except in every fourth seed of `TestRandomFaults`, which keeps version 4. A run without splits makes the same draws as before. The oracle
 expects no record outside a store's bounds, and also compares the bounds and the provisional index of each copy with the reference's.
+
+## A response that crosses its cancellation
+
+`TestUnreceivedResponsesCountAgainstTheLimit/cancel` failed once on an overloaded machine, with one response still reserved. gRPC's `preprocessData` drops the frame of a stream that has just been reset
+without freeing it, so the reservation ends only at the next garbage collection, which that case forbids. The test now cancels once each response has begun to arrive. Its check is unchanged.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ const (
 	testLimitBytes    = 6 * largeValueBytes
 	admittedCallCount = 4
 	offeredCallCount  = 32
+	testWindowBytes   = 64 << 10
 )
 
 // blockingKVServer holds each Put that has a value until resume is closed, and answers each Get with a large value.
@@ -27,6 +29,19 @@ type blockingKVServer struct {
 	bulkmoverpb.UnimplementedKVServer
 	resume   chan struct{}
 	putCount atomic.Int64
+	// receivedBytes counts what the client has read from its connection.
+	receivedBytes atomic.Int64
+}
+
+type countingConnection struct {
+	net.Conn
+	receivedBytes *atomic.Int64
+}
+
+func (c countingConnection) Read(output []byte) (int, error) {
+	byteCount, err := c.Conn.Read(output)
+	c.receivedBytes.Add(int64(byteCount))
+	return byteCount, err
 }
 
 func (s *blockingKVServer) Put(_ context.Context, request *bulkmoverpb.PutRequest) (*bulkmoverpb.WriteResponse, error) {
@@ -48,7 +63,10 @@ func startLimitedServer(t *testing.T) (service *blockingKVServer, limiter *CallL
 		bulkmoverpb.RegisterKVServer(limiter, service)
 	})
 	connection, err := grpc.NewClient(address.GetHostPort(), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10))
+		grpc.WithStaticStreamWindowSize(testWindowBytes), grpc.WithContextDialer(func(ctx context.Context, target string) (net.Conn, error) {
+			dialed, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+			return countingConnection{dialed, &service.receivedBytes}, err
+		}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,7 +126,7 @@ func TestRequestsOverTheLimitAreRefused(t *testing.T) {
 func TestUnreceivedResponsesCountAgainstTheLimit(t *testing.T) {
 	for _, ending := range []string{"receive", "cancel", "disconnect"} {
 		t.Run(ending, func(t *testing.T) {
-			_, limiter, connection := startLimitedServer(t)
+			service, limiter, connection := startLimitedServer(t)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			var streams []grpc.ClientStream
@@ -142,6 +160,12 @@ func TestUnreceivedResponsesCountAgainstTheLimit(t *testing.T) {
 					}
 				}
 			case "cancel":
+				// gRPC leaves a response that crosses its cancellation to the garbage collector, as after a disconnection.
+				for startedAt := time.Now(); service.receivedBytes.Load() < admittedCallCount*testWindowBytes; time.Sleep(time.Millisecond) {
+					if time.Since(startedAt) > 30*time.Second {
+						t.Fatalf("received %d bytes, expected the start of each response", service.receivedBytes.Load())
+					}
+				}
 				cancel()
 			case "disconnect":
 				_, beforeCheck = connection.Close(), runtime.GC
