@@ -101,3 +101,15 @@ The simulator splits ranges under all of its faults, and crashes nodes after the
 - No rescan, scrub or recovery by the digest runs while a digest is provisional. If a block of each part is damaged in every replica, the digests stay provisional, and neither part can move.
 - The upper store starts with an empty block cache, and both lose their cached records. The page cache is shared, because the tables are the same files.
 - A table that the split cuts keeps its whole file until both stores have compacted their parts of it.
+
+## Time to relief
+
+`bench relief` ran twice on four cores of a busy machine: one for each group's three nodes, and two for the generator and the control group. The load was 1.5 times the measured capacity.
+
+| Partition | Sample and split | Move | Longest write gap | Served before, after | Relief |
+| --- | --- | --- | --- | --- | --- |
+| 300 MB | 1.75 s | 146 MB in 104 s | 1.3 s | 53%, 97% | 108 s |
+| 150 MB | 1.73 s | 69 MB in 35 s | 1.1 s | 44%, 78% | none in 15 s |
+
+The generator's send delay had a p99 of 377 and 553 ms, so the neighbors' latencies (over 50 times their baseline) and the served shares do not describe the nodes alone.
+Both moves ran at or below the pacer's minimum rate of 2 MiB/s, and the second waited for its export for about 30 s. The likely cause, not confirmed, is that the source's pacer yields to the overload that the move is to end.
