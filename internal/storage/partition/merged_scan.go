@@ -141,11 +141,14 @@ func (s *mergedScan) listTables() (tables []blocktable.Table, listError error) {
 	var laterStarts [][]byte
 	addTable := func(metadata reflect.Value) error {
 		info, fileNumber := describeTable(metadata)
-		if s.view.store.isTableDamaged(fileNumber.Uint()) {
+		store := s.view.store
+		path := store.getTableFilePath(fileNumber.Interface().(fmt.Stringer))
+		// A rejected file can be another table, with valid checksums. It counts as damaged only until it is replaced.
+		if store.isTableDamaged(fileNumber.Uint()) || store.rejectedTables[path] != nil {
 			return ErrRangeDamaged
 		}
 		table := blocktable.Table{
-			File:  &mergedFile{scan: s, path: s.view.store.getTableFilePath(fileNumber.Interface().(fmt.Stringer))},
+			File:  &mergedFile{scan: s, path: path},
 			Start: getHigherKey(info.Smallest.UserKey, s.start), End: []byte(min(string(getTableUpperBound(info)), string(s.end))),
 		}
 		if info.SmallestSeqNum == info.LargestSeqNum {
