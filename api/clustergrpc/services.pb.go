@@ -28,7 +28,7 @@ const file_clustergrpc_services_proto_rawDesc = "" +
 	"\n" +
 	"\x1aclustergrpc/services.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x18bulkmoverpb/ranges.proto\x1a\x16clusterpb/backup.proto\x1a\x14clusterpb/bulk.proto\x1a\x17clusterpb/catalog.proto\x1a\x16clusterpb/digest.proto\x1a\x14clusterpb/peer.proto\x1a clusterpb/replica_recovery.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto2]\n" +
 	"\rRaftTransport\x12L\n" +
-	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x1f.bulkmover.cluster.v1.RaftBatch(\x010\x012\xb7\x10\n" +
+	"\x04Send\x12\x1f.bulkmover.cluster.v1.RaftBatch\x1a\x1f.bulkmover.cluster.v1.RaftBatch(\x010\x012\x89\x11\n" +
 	"\x04Peer\x12Z\n" +
 	"\x0eExchangeStatus\x12#.bulkmover.cluster.v1.ReplicaStatus\x1a#.bulkmover.cluster.v1.ReplicaStatus\x12>\n" +
 	"\x04Join\x12!.bulkmover.cluster.v1.JoinRequest\x1a\x13.bulkmover.v1.Empty\x12k\n" +
@@ -46,7 +46,8 @@ const file_clustergrpc_services_proto_rawDesc = "" +
 	"\n" +
 	"SampleKeys\x12\x1f.bulkmover.v1.SampleKeysRequest\x1a\x17.bulkmover.v1.KeySample\x12I\n" +
 	"\rFindMiddleKey\x12\x1f.bulkmover.v1.SampleKeysRequest\x1a\x17.bulkmover.v1.SplitPlan\x12n\n" +
-	"\x0fGetOutgoingMove\x12,.bulkmover.cluster.v1.GetOutgoingMoveRequest\x1a-.bulkmover.cluster.v1.GetOutgoingMoveResponse\x12b\n" +
+	"\x0fGetOutgoingMove\x12,.bulkmover.cluster.v1.GetOutgoingMoveRequest\x1a-.bulkmover.cluster.v1.GetOutgoingMoveResponse\x12P\n" +
+	"\rConfirmCommit\x12*.bulkmover.cluster.v1.ConfirmCommitRequest\x1a\x13.bulkmover.v1.Empty\x12b\n" +
 	"\vVerifyStore\x12(.bulkmover.cluster.v1.VerifyStoreRequest\x1a).bulkmover.cluster.v1.VerifyStoreResponse\x12f\n" +
 	"\x10GetDigestSamples\x12-.bulkmover.cluster.v1.GetDigestSamplesRequest\x1a#.bulkmover.cluster.v1.DigestSamples\x12X\n" +
 	"\n" +
@@ -89,35 +90,36 @@ var file_clustergrpc_services_proto_goTypes = []any{
 	(*clusterpb.DescribePartitionsRequest)(nil), // 11: bulkmover.cluster.v1.DescribePartitionsRequest
 	(*messagepb.SampleKeysRequest)(nil),         // 12: bulkmover.v1.SampleKeysRequest
 	(*clusterpb.GetOutgoingMoveRequest)(nil),    // 13: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*clusterpb.VerifyStoreRequest)(nil),        // 14: bulkmover.cluster.v1.VerifyStoreRequest
-	(*clusterpb.GetDigestSamplesRequest)(nil),   // 15: bulkmover.cluster.v1.GetDigestSamplesRequest
-	(*clusterpb.WatchStoreRequest)(nil),         // 16: bulkmover.cluster.v1.WatchStoreRequest
-	(*clusterpb.SplitRangeRequest)(nil),         // 17: bulkmover.cluster.v1.SplitRangeRequest
-	(*clusterpb.ExportRequest)(nil),             // 18: bulkmover.cluster.v1.ExportRequest
-	(*clusterpb.ReleaseExportRequest)(nil),      // 19: bulkmover.cluster.v1.ReleaseExportRequest
-	(*clusterpb.StageFileRequest)(nil),          // 20: bulkmover.cluster.v1.StageFileRequest
-	(*clusterpb.LimitStagingRateRequest)(nil),   // 21: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*clusterpb.GetGroupProgressRequest)(nil),   // 22: bulkmover.cluster.v1.GetGroupProgressRequest
-	(*messagepb.GroupStatus)(nil),               // 23: bulkmover.v1.GroupStatus
-	(*clusterpb.HoldChangesRequest)(nil),        // 24: bulkmover.cluster.v1.HoldChangesRequest
-	(*clusterpb.ReadFileRequest)(nil),           // 25: bulkmover.cluster.v1.ReadFileRequest
-	(*clusterpb.FileBlock)(nil),                 // 26: bulkmover.cluster.v1.FileBlock
-	(*clusterpb.ReadLogEntriesResponse)(nil),    // 27: bulkmover.cluster.v1.ReadLogEntriesResponse
-	(*clusterpb.ListRemovedStoresResponse)(nil), // 28: bulkmover.cluster.v1.ListRemovedStoresResponse
-	(*clusterpb.ProposeResponse)(nil),           // 29: bulkmover.cluster.v1.ProposeResponse
-	(*messagepb.NodeStatus)(nil),                // 30: bulkmover.v1.NodeStatus
-	(*messagepb.ListPartitionsResponse)(nil),    // 31: bulkmover.v1.ListPartitionsResponse
-	(*messagepb.KeySample)(nil),                 // 32: bulkmover.v1.KeySample
-	(*messagepb.SplitPlan)(nil),                 // 33: bulkmover.v1.SplitPlan
-	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 34: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*clusterpb.VerifyStoreResponse)(nil),       // 35: bulkmover.cluster.v1.VerifyStoreResponse
-	(*clusterpb.DigestSamples)(nil),             // 36: bulkmover.cluster.v1.DigestSamples
-	(*clusterpb.StoreReport)(nil),               // 37: bulkmover.cluster.v1.StoreReport
-	(*clusterpb.SplitRangeResponse)(nil),        // 38: bulkmover.cluster.v1.SplitRangeResponse
-	(*clusterpb.CallProgress)(nil),              // 39: bulkmover.cluster.v1.CallProgress
-	(*clusterpb.GroupProgress)(nil),             // 40: bulkmover.cluster.v1.GroupProgress
-	(*clusterpb.HoldChangesResponse)(nil),       // 41: bulkmover.cluster.v1.HoldChangesResponse
-	(*clusterpb.Chunk)(nil),                     // 42: bulkmover.cluster.v1.Chunk
+	(*clusterpb.ConfirmCommitRequest)(nil),      // 14: bulkmover.cluster.v1.ConfirmCommitRequest
+	(*clusterpb.VerifyStoreRequest)(nil),        // 15: bulkmover.cluster.v1.VerifyStoreRequest
+	(*clusterpb.GetDigestSamplesRequest)(nil),   // 16: bulkmover.cluster.v1.GetDigestSamplesRequest
+	(*clusterpb.WatchStoreRequest)(nil),         // 17: bulkmover.cluster.v1.WatchStoreRequest
+	(*clusterpb.SplitRangeRequest)(nil),         // 18: bulkmover.cluster.v1.SplitRangeRequest
+	(*clusterpb.ExportRequest)(nil),             // 19: bulkmover.cluster.v1.ExportRequest
+	(*clusterpb.ReleaseExportRequest)(nil),      // 20: bulkmover.cluster.v1.ReleaseExportRequest
+	(*clusterpb.StageFileRequest)(nil),          // 21: bulkmover.cluster.v1.StageFileRequest
+	(*clusterpb.LimitStagingRateRequest)(nil),   // 22: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*clusterpb.GetGroupProgressRequest)(nil),   // 23: bulkmover.cluster.v1.GetGroupProgressRequest
+	(*messagepb.GroupStatus)(nil),               // 24: bulkmover.v1.GroupStatus
+	(*clusterpb.HoldChangesRequest)(nil),        // 25: bulkmover.cluster.v1.HoldChangesRequest
+	(*clusterpb.ReadFileRequest)(nil),           // 26: bulkmover.cluster.v1.ReadFileRequest
+	(*clusterpb.FileBlock)(nil),                 // 27: bulkmover.cluster.v1.FileBlock
+	(*clusterpb.ReadLogEntriesResponse)(nil),    // 28: bulkmover.cluster.v1.ReadLogEntriesResponse
+	(*clusterpb.ListRemovedStoresResponse)(nil), // 29: bulkmover.cluster.v1.ListRemovedStoresResponse
+	(*clusterpb.ProposeResponse)(nil),           // 30: bulkmover.cluster.v1.ProposeResponse
+	(*messagepb.NodeStatus)(nil),                // 31: bulkmover.v1.NodeStatus
+	(*messagepb.ListPartitionsResponse)(nil),    // 32: bulkmover.v1.ListPartitionsResponse
+	(*messagepb.KeySample)(nil),                 // 33: bulkmover.v1.KeySample
+	(*messagepb.SplitPlan)(nil),                 // 34: bulkmover.v1.SplitPlan
+	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 35: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*clusterpb.VerifyStoreResponse)(nil),       // 36: bulkmover.cluster.v1.VerifyStoreResponse
+	(*clusterpb.DigestSamples)(nil),             // 37: bulkmover.cluster.v1.DigestSamples
+	(*clusterpb.StoreReport)(nil),               // 38: bulkmover.cluster.v1.StoreReport
+	(*clusterpb.SplitRangeResponse)(nil),        // 39: bulkmover.cluster.v1.SplitRangeResponse
+	(*clusterpb.CallProgress)(nil),              // 40: bulkmover.cluster.v1.CallProgress
+	(*clusterpb.GroupProgress)(nil),             // 41: bulkmover.cluster.v1.GroupProgress
+	(*clusterpb.HoldChangesResponse)(nil),       // 42: bulkmover.cluster.v1.HoldChangesResponse
+	(*clusterpb.Chunk)(nil),                     // 43: bulkmover.cluster.v1.Chunk
 }
 var file_clustergrpc_services_proto_depIdxs = []int32{
 	0,  // 0: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
@@ -137,65 +139,67 @@ var file_clustergrpc_services_proto_depIdxs = []int32{
 	12, // 14: bulkmover.cluster.v1.Peer.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
 	12, // 15: bulkmover.cluster.v1.Peer.FindMiddleKey:input_type -> bulkmover.v1.SampleKeysRequest
 	13, // 16: bulkmover.cluster.v1.Peer.GetOutgoingMove:input_type -> bulkmover.cluster.v1.GetOutgoingMoveRequest
-	14, // 17: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
-	15, // 18: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.cluster.v1.GetDigestSamplesRequest
-	16, // 19: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	17, // 20: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	18, // 21: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	19, // 22: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	20, // 23: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	21, // 24: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	22, // 25: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
-	23, // 26: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:input_type -> bulkmover.v1.GroupStatus
-	24, // 27: bulkmover.cluster.v1.Backup.HoldChanges:input_type -> bulkmover.cluster.v1.HoldChangesRequest
-	25, // 28: bulkmover.cluster.v1.Backup.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
-	26, // 29: bulkmover.cluster.v1.Backup.UploadChunk:input_type -> bulkmover.cluster.v1.FileBlock
-	8,  // 30: bulkmover.cluster.v1.Backup.Propose:input_type -> bulkmover.cluster.v1.Command
-	16, // 31: bulkmover.cluster.v1.Backup.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	17, // 32: bulkmover.cluster.v1.Backup.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	18, // 33: bulkmover.cluster.v1.Backup.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	19, // 34: bulkmover.cluster.v1.Backup.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	20, // 35: bulkmover.cluster.v1.Backup.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	21, // 36: bulkmover.cluster.v1.Backup.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	0,  // 37: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
-	1,  // 38: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	10, // 39: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	27, // 40: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
-	28, // 41: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
-	10, // 42: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	10, // 43: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	10, // 44: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
-	10, // 45: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
-	10, // 46: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
-	29, // 47: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	23, // 48: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	30, // 49: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
-	31, // 50: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	32, // 51: bulkmover.cluster.v1.Peer.SampleKeys:output_type -> bulkmover.v1.KeySample
-	33, // 52: bulkmover.cluster.v1.Peer.FindMiddleKey:output_type -> bulkmover.v1.SplitPlan
-	34, // 53: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	35, // 54: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	36, // 55: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	37, // 56: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	38, // 57: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	39, // 58: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 59: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	39, // 60: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 61: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	40, // 62: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
-	10, // 63: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:output_type -> bulkmover.v1.Empty
-	41, // 64: bulkmover.cluster.v1.Backup.HoldChanges:output_type -> bulkmover.cluster.v1.HoldChangesResponse
-	26, // 65: bulkmover.cluster.v1.Backup.ReadFile:output_type -> bulkmover.cluster.v1.FileBlock
-	42, // 66: bulkmover.cluster.v1.Backup.UploadChunk:output_type -> bulkmover.cluster.v1.Chunk
-	29, // 67: bulkmover.cluster.v1.Backup.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	37, // 68: bulkmover.cluster.v1.Backup.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	38, // 69: bulkmover.cluster.v1.Backup.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	39, // 70: bulkmover.cluster.v1.Backup.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 71: bulkmover.cluster.v1.Backup.ReleaseExport:output_type -> bulkmover.v1.Empty
-	39, // 72: bulkmover.cluster.v1.Backup.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 73: bulkmover.cluster.v1.Backup.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	37, // [37:74] is the sub-list for method output_type
-	0,  // [0:37] is the sub-list for method input_type
+	14, // 17: bulkmover.cluster.v1.Peer.ConfirmCommit:input_type -> bulkmover.cluster.v1.ConfirmCommitRequest
+	15, // 18: bulkmover.cluster.v1.Peer.VerifyStore:input_type -> bulkmover.cluster.v1.VerifyStoreRequest
+	16, // 19: bulkmover.cluster.v1.Peer.GetDigestSamples:input_type -> bulkmover.cluster.v1.GetDigestSamplesRequest
+	17, // 20: bulkmover.cluster.v1.Peer.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 21: bulkmover.cluster.v1.Peer.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	19, // 22: bulkmover.cluster.v1.Peer.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	20, // 23: bulkmover.cluster.v1.Peer.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	21, // 24: bulkmover.cluster.v1.Peer.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	22, // 25: bulkmover.cluster.v1.Peer.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
+	23, // 26: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:input_type -> bulkmover.cluster.v1.GetGroupProgressRequest
+	24, // 27: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:input_type -> bulkmover.v1.GroupStatus
+	25, // 28: bulkmover.cluster.v1.Backup.HoldChanges:input_type -> bulkmover.cluster.v1.HoldChangesRequest
+	26, // 29: bulkmover.cluster.v1.Backup.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	27, // 30: bulkmover.cluster.v1.Backup.UploadChunk:input_type -> bulkmover.cluster.v1.FileBlock
+	8,  // 31: bulkmover.cluster.v1.Backup.Propose:input_type -> bulkmover.cluster.v1.Command
+	17, // 32: bulkmover.cluster.v1.Backup.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 33: bulkmover.cluster.v1.Backup.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	19, // 34: bulkmover.cluster.v1.Backup.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	20, // 35: bulkmover.cluster.v1.Backup.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	21, // 36: bulkmover.cluster.v1.Backup.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	22, // 37: bulkmover.cluster.v1.Backup.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
+	0,  // 38: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
+	1,  // 39: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	10, // 40: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	28, // 41: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
+	29, // 42: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
+	10, // 43: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	10, // 44: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	10, // 45: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
+	10, // 46: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
+	10, // 47: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
+	30, // 48: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	24, // 49: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	31, // 50: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
+	32, // 51: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	33, // 52: bulkmover.cluster.v1.Peer.SampleKeys:output_type -> bulkmover.v1.KeySample
+	34, // 53: bulkmover.cluster.v1.Peer.FindMiddleKey:output_type -> bulkmover.v1.SplitPlan
+	35, // 54: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	10, // 55: bulkmover.cluster.v1.Peer.ConfirmCommit:output_type -> bulkmover.v1.Empty
+	36, // 56: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	37, // 57: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	38, // 58: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	39, // 59: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	40, // 60: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 61: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	40, // 62: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 63: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	41, // 64: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
+	10, // 65: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:output_type -> bulkmover.v1.Empty
+	42, // 66: bulkmover.cluster.v1.Backup.HoldChanges:output_type -> bulkmover.cluster.v1.HoldChangesResponse
+	27, // 67: bulkmover.cluster.v1.Backup.ReadFile:output_type -> bulkmover.cluster.v1.FileBlock
+	43, // 68: bulkmover.cluster.v1.Backup.UploadChunk:output_type -> bulkmover.cluster.v1.Chunk
+	30, // 69: bulkmover.cluster.v1.Backup.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	38, // 70: bulkmover.cluster.v1.Backup.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	39, // 71: bulkmover.cluster.v1.Backup.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	40, // 72: bulkmover.cluster.v1.Backup.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 73: bulkmover.cluster.v1.Backup.ReleaseExport:output_type -> bulkmover.v1.Empty
+	40, // 74: bulkmover.cluster.v1.Backup.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 75: bulkmover.cluster.v1.Backup.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	38, // [38:76] is the sub-list for method output_type
+	0,  // [0:38] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

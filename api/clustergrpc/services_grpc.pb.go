@@ -140,6 +140,7 @@ const (
 	Peer_SampleKeys_FullMethodName         = "/bulkmover.cluster.v1.Peer/SampleKeys"
 	Peer_FindMiddleKey_FullMethodName      = "/bulkmover.cluster.v1.Peer/FindMiddleKey"
 	Peer_GetOutgoingMove_FullMethodName    = "/bulkmover.cluster.v1.Peer/GetOutgoingMove"
+	Peer_ConfirmCommit_FullMethodName      = "/bulkmover.cluster.v1.Peer/ConfirmCommit"
 	Peer_VerifyStore_FullMethodName        = "/bulkmover.cluster.v1.Peer/VerifyStore"
 	Peer_GetDigestSamples_FullMethodName   = "/bulkmover.cluster.v1.Peer/GetDigestSamples"
 	Peer_WatchStore_FullMethodName         = "/bulkmover.cluster.v1.Peer/WatchStore"
@@ -191,6 +192,9 @@ type PeerClient interface {
 	FindMiddleKey(ctx context.Context, in *messagepb.SampleKeysRequest, opts ...grpc.CallOption) (*messagepb.SplitPlan, error)
 	// GetOutgoingMove reads the catalog of any source replica.
 	GetOutgoingMove(ctx context.Context, in *clusterpb.GetOutgoingMoveRequest, opts ...grpc.CallOption) (*clusterpb.GetOutgoingMoveResponse, error)
+	// ConfirmCommit reads a move's commit for this member's leader, which may not reach the source. It fails unless a
+	// source replica confirms the commit.
+	ConfirmCommit(ctx context.Context, in *clusterpb.ConfirmCommitRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error)
 	// VerifyStore rescans the snapshot that a VerifyPartition command left on this replica.
 	VerifyStore(ctx context.Context, in *clusterpb.VerifyStoreRequest, opts ...grpc.CallOption) (*clusterpb.VerifyStoreResponse, error)
 	// GetDigestSamples returns the digests that the latest SampleDigests commands recorded on this replica.
@@ -376,6 +380,16 @@ func (c *peerClient) GetOutgoingMove(ctx context.Context, in *clusterpb.GetOutgo
 	return out, nil
 }
 
+func (c *peerClient) ConfirmCommit(ctx context.Context, in *clusterpb.ConfirmCommitRequest, opts ...grpc.CallOption) (*bulkmoverpb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(bulkmoverpb.Empty)
+	err := c.cc.Invoke(ctx, Peer_ConfirmCommit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) VerifyStore(ctx context.Context, in *clusterpb.VerifyStoreRequest, opts ...grpc.CallOption) (*clusterpb.VerifyStoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(clusterpb.VerifyStoreResponse)
@@ -515,6 +529,9 @@ type PeerServer interface {
 	FindMiddleKey(context.Context, *messagepb.SampleKeysRequest) (*messagepb.SplitPlan, error)
 	// GetOutgoingMove reads the catalog of any source replica.
 	GetOutgoingMove(context.Context, *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error)
+	// ConfirmCommit reads a move's commit for this member's leader, which may not reach the source. It fails unless a
+	// source replica confirms the commit.
+	ConfirmCommit(context.Context, *clusterpb.ConfirmCommitRequest) (*bulkmoverpb.Empty, error)
 	// VerifyStore rescans the snapshot that a VerifyPartition command left on this replica.
 	VerifyStore(context.Context, *clusterpb.VerifyStoreRequest) (*clusterpb.VerifyStoreResponse, error)
 	// GetDigestSamples returns the digests that the latest SampleDigests commands recorded on this replica.
@@ -587,6 +604,9 @@ func (UnimplementedPeerServer) FindMiddleKey(context.Context, *messagepb.SampleK
 }
 func (UnimplementedPeerServer) GetOutgoingMove(context.Context, *clusterpb.GetOutgoingMoveRequest) (*clusterpb.GetOutgoingMoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOutgoingMove not implemented")
+}
+func (UnimplementedPeerServer) ConfirmCommit(context.Context, *clusterpb.ConfirmCommitRequest) (*bulkmoverpb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmCommit not implemented")
 }
 func (UnimplementedPeerServer) VerifyStore(context.Context, *clusterpb.VerifyStoreRequest) (*clusterpb.VerifyStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyStore not implemented")
@@ -921,6 +941,24 @@ func _Peer_GetOutgoingMove_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_ConfirmCommit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(clusterpb.ConfirmCommitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ConfirmCommit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ConfirmCommit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ConfirmCommit(ctx, req.(*clusterpb.ConfirmCommitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_VerifyStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(clusterpb.VerifyStoreRequest)
 	if err := dec(in); err != nil {
@@ -1121,6 +1159,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetOutgoingMove",
 			Handler:    _Peer_GetOutgoingMove_Handler,
+		},
+		{
+			MethodName: "ConfirmCommit",
+			Handler:    _Peer_ConfirmCommit_Handler,
 		},
 		{
 			MethodName: "VerifyStore",

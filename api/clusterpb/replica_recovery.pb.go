@@ -234,11 +234,64 @@ func (x *ListRemovedStoresResponse) GetIsHistoryConfirmed() bool {
 	return false
 }
 
+// ConfirmCommitRequest asks whether a replica of source has the commit that activate delivers.
+type ConfirmCommitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        *GroupAddress          `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Activate      *Activate              `protobuf:"bytes,2,opt,name=activate,proto3" json:"activate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmCommitRequest) Reset() {
+	*x = ConfirmCommitRequest{}
+	mi := &file_clusterpb_replica_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmCommitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmCommitRequest) ProtoMessage() {}
+
+func (x *ConfirmCommitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_replica_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmCommitRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmCommitRequest) Descriptor() ([]byte, []int) {
+	return file_clusterpb_replica_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ConfirmCommitRequest) GetSource() *GroupAddress {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ConfirmCommitRequest) GetActivate() *Activate {
+	if x != nil {
+		return x.Activate
+	}
+	return nil
+}
+
 var File_clusterpb_replica_recovery_proto protoreflect.FileDescriptor
 
 const file_clusterpb_replica_recovery_proto_rawDesc = "" +
 	"\n" +
-	" clusterpb/replica_recovery.proto\x12\x14bulkmover.cluster.v1\x1a\x15clusterpb/store.proto\"\x96\x01\n" +
+	" clusterpb/replica_recovery.proto\x12\x14bulkmover.cluster.v1\x1a\x17clusterpb/catalog.proto\x1a\x15clusterpb/store.proto\"\x96\x01\n" +
 	"\x15ReadLogEntriesRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -251,7 +304,10 @@ const file_clusterpb_replica_recovery_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\aapplied\"k\n" +
 	"\x19ListRemovedStoresResponse\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x04R\bstoreIds\x121\n" +
-	"\x14is_history_confirmed\x18\xd2\x01 \x01(\bR\x12isHistoryConfirmedB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x14is_history_confirmed\x18\xd2\x01 \x01(\bR\x12isHistoryConfirmed\"\x8e\x01\n" +
+	"\x14ConfirmCommitRequest\x12:\n" +
+	"\x06source\x18\x01 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x06source\x12:\n" +
+	"\bactivate\x18\x02 \x01(\v2\x1e.bulkmover.cluster.v1.ActivateR\bactivateB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_replica_recovery_proto_rawDescOnce sync.Once
@@ -265,22 +321,27 @@ func file_clusterpb_replica_recovery_proto_rawDescGZIP() []byte {
 	return file_clusterpb_replica_recovery_proto_rawDescData
 }
 
-var file_clusterpb_replica_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_clusterpb_replica_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_clusterpb_replica_recovery_proto_goTypes = []any{
 	(*ReadLogEntriesRequest)(nil),     // 0: bulkmover.cluster.v1.ReadLogEntriesRequest
 	(*ReadLogEntriesResponse)(nil),    // 1: bulkmover.cluster.v1.ReadLogEntriesResponse
 	(*ListRemovedStoresRequest)(nil),  // 2: bulkmover.cluster.v1.ListRemovedStoresRequest
 	(*ListRemovedStoresResponse)(nil), // 3: bulkmover.cluster.v1.ListRemovedStoresResponse
-	(*LogPosition)(nil),               // 4: bulkmover.cluster.v1.LogPosition
+	(*ConfirmCommitRequest)(nil),      // 4: bulkmover.cluster.v1.ConfirmCommitRequest
+	(*LogPosition)(nil),               // 5: bulkmover.cluster.v1.LogPosition
+	(*GroupAddress)(nil),              // 6: bulkmover.cluster.v1.GroupAddress
+	(*Activate)(nil),                  // 7: bulkmover.cluster.v1.Activate
 }
 var file_clusterpb_replica_recovery_proto_depIdxs = []int32{
-	4, // 0: bulkmover.cluster.v1.ReadLogEntriesRequest.neighbors:type_name -> bulkmover.cluster.v1.LogPosition
-	4, // 1: bulkmover.cluster.v1.ListRemovedStoresRequest.applied:type_name -> bulkmover.cluster.v1.LogPosition
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: bulkmover.cluster.v1.ReadLogEntriesRequest.neighbors:type_name -> bulkmover.cluster.v1.LogPosition
+	5, // 1: bulkmover.cluster.v1.ListRemovedStoresRequest.applied:type_name -> bulkmover.cluster.v1.LogPosition
+	6, // 2: bulkmover.cluster.v1.ConfirmCommitRequest.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	7, // 3: bulkmover.cluster.v1.ConfirmCommitRequest.activate:type_name -> bulkmover.cluster.v1.Activate
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_replica_recovery_proto_init() }
@@ -288,6 +349,7 @@ func file_clusterpb_replica_recovery_proto_init() {
 	if File_clusterpb_replica_recovery_proto != nil {
 		return
 	}
+	file_clusterpb_catalog_proto_init()
 	file_clusterpb_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -295,7 +357,7 @@ func file_clusterpb_replica_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_replica_recovery_proto_rawDesc), len(file_clusterpb_replica_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
@@ -16,4 +17,8 @@ func (s peerServer) GetOutgoingMove(
 		response.IsInRecovery = isInRecovery
 	}
 	return response, err
+}
+
+func (s peerServer) ConfirmCommit(ctx context.Context, request *clusterpb.ConfirmCommitRequest) (*bulkmoverpb.Empty, error) {
+	return &bulkmoverpb.Empty{}, s.replica.ConfirmCommit(ctx, request)
 }

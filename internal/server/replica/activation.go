@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -62,24 +64,67 @@ func (r *Replica) checkActivation(ctx context.Context, activate *clusterpb.Activ
 	if r.confirmCommit(ctx, source, activate) || r.confirmCommit(ctx, r.fetchGroupAddress(ctx, source.Id), activate) {
 		return nil
 	}
-	return bulkmoverpb.NewUnavailable("no replica of group %d has confirmed the commit of move %d at attempt %d",
-		source.Id, activate.MoveId, activate.Attempt)
+	return newUnconfirmedRefusal(source, activate)
 }
 
-// confirmCommit reports whether a replica of source, which can be nil, has the commit that activate delivers.
+func newUnconfirmedRefusal(source *clusterpb.GroupAddress, activate *clusterpb.Activate) error {
+	return bulkmoverpb.NewUnavailable("no replica of group %d has confirmed the commit of move %d at attempt %d",
+		source.GetId(), activate.GetMoveId(), activate.GetAttempt())
+}
+
+// confirmCommit reports whether a replica of source, which can be nil, has the commit that activate delivers. The other
+// members read it too, because the partition serves nobody meanwhile, so no one link may delay the answer.
 func (r *Replica) confirmCommit(ctx context.Context, source *clusterpb.GroupAddress, activate *clusterpb.Activate) bool {
+	if len(source.GetNodes()) == 0 {
+		return false
+	}
+	request := &clusterpb.ConfirmCommitRequest{Source: source, Activate: activate}
+	reads := r.newCommitReads(request)
+	for _, node := range r.peers.listOtherNodes() {
+		reads = append(reads, func(ctx context.Context) bool {
+			connection, err := r.config.Pool.Get(r.peers.getAddress(node.Id), transport.ClassControl)
+			if err == nil {
+				_, err = clustergrpc.NewPeerClient(connection).ConfirmCommit(ctx, request)
+			}
+			return err == nil
+		})
+	}
+	return runCommitReads(ctx, reads)
+}
+
+// ConfirmCommit answers the confirmCommit of another member. It uses no state of this replica.
+func (r *Replica) ConfirmCommit(ctx context.Context, request *clusterpb.ConfirmCommitRequest) error {
+	if runCommitReads(ctx, r.newCommitReads(request)) {
+		return nil
+	}
+	return newUnconfirmedRefusal(request.Source, request.Activate)
+}
+
+// commitRead reports whether one node has confirmed a commit.
+type commitRead func(context.Context) (isConfirmed bool)
+
+// newCommitReads returns a read for each replica of request.Source.
+func (r *Replica) newCommitReads(request *clusterpb.ConfirmCommitRequest) (reads []commitRead) {
+	for _, address := range request.Source.ListAddresses() {
+		reads = append(reads, func(ctx context.Context) bool {
+			call := transfer.Call{Address: address, Request: &clusterpb.GetOutgoingMoveRequest{MoveId: request.Activate.GetMoveId()}}
+			response, _ := r.callPeer(ctx, call)
+			outgoing, _ := response.(*clusterpb.GetOutgoingMoveResponse)
+			return catalog.IsCommittedAs(outgoing.GetMove(), request.Activate) && !outgoing.IsInRecovery
+		})
+	}
+	return reads
+}
+
+// runCommitReads runs reads concurrently, and returns at the first confirmation.
+func runCommitReads(ctx context.Context, reads []commitRead) (isConfirmed bool) {
 	ctx, cancel := context.WithTimeout(ctx, commitReadTimeout)
 	defer cancel()
-	addresses := source.ListAddresses()
-	confirmations := make(chan bool, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			response, _ := r.callPeer(ctx, transfer.Call{Address: address, Request: &clusterpb.GetOutgoingMoveRequest{MoveId: activate.MoveId}})
-			outgoing, _ := response.(*clusterpb.GetOutgoingMoveResponse)
-			confirmations <- catalog.IsCommittedAs(outgoing.GetMove(), activate) && !outgoing.IsInRecovery
-		}()
+	confirmations := make(chan bool, len(reads))
+	for _, read := range reads {
+		go func() { confirmations <- read(ctx) }()
 	}
-	for range addresses {
+	for range reads {
 		if <-confirmations {
 			return true
 		}

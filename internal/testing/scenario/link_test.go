@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -36,9 +37,27 @@ func TestMoveIsCancelledWhileControlCannotReachTheSourceLeader(t *testing.T) {
 // The link is cut after the destination has reported its digest, and before the source has committed. The decision
 // must then arrive through a follower. The alternative, a new leader of the destination, takes over 5 s.
 func TestCommitReachesACutOffDestinationLeaderThroughAFollower(t *testing.T) {
-	// The election timeout also extends the freeze timeout, which has to cover the slow syncs.
-	const sourceSyncDelay = 600 * time.Millisecond
+	startCluster(t, "--election-timeout", "2s").cutDestinationLeaderBeforeCommit()
+}
+
+// A restored destination also reads the commit from the source. Either group can be the destination of the cut.
+func TestCutOffLeaderOfARestoredDestinationReadsTheCommitThroughAFollower(t *testing.T) {
 	c := startCluster(t, "--election-timeout", "2s")
+	nodeIDs := slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))
+	c.waitUntilRecorded(nodeIDs...)
+	c.applyToNodes(c.KillNode, nodeIDs...)
+	c.applyToNodes(c.copyDisk, nodeIDs...)
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	c.waitUntilFenced("copied files", nodeIDs...)
+	c.requireAcceptAllStates("--yes", "1 accepted", "2 accepted")
+	c.cutDestinationLeaderBeforeCommit()
+}
+
+// cutDestinationLeaderBeforeCommit requires a cutover that completes under that leader.
+func (c *testCluster) cutDestinationLeaderBeforeCommit() {
+	// An election timeout of 2 s also extends the freeze timeout, which has to cover the slow syncs.
+	const sourceSyncDelay = 600 * time.Millisecond
+	t := c.t
 	model := c.loadPartition("moving", sourceGroup, partitionBytes/24)
 	from, to := sourceGroup, destinationGroup
 	c.repeatCutover(func() bool {
