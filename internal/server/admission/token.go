@@ -127,10 +127,12 @@ type heldToken struct {
 // Exchange takes or spends the token of the sender of request, and returns the held_token of the answer. listVoterIDs
 // returns ListVoterIDs of the holder's catalog, or nil if its log has a later change of members.
 func (t TokenTable) Exchange(request *clusterpb.ReplicaStatus, listVoterIDs func() []uint64) *clusterpb.HeldToken {
-	if request.OfferedToken != nil {
-		t[request.NodeId] = &heldToken{token: request.OfferedToken, replicaID: request.ReplicaId}
-	}
 	held := t[request.NodeId]
+	// A repeated offer can arrive after the next start has spent its token.
+	if offered := request.OfferedToken; offered != nil && (held == nil || held.token.StartId != offered.StartId) {
+		held = &heldToken{token: offered, replicaID: request.ReplicaId}
+		t[request.NodeId] = held
+	}
 	if held == nil || held.replicaID != request.ReplicaId {
 		return nil
 	}
