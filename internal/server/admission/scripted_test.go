@@ -86,6 +86,23 @@ func restoreEveryNodeFromFiles(s *simulation) {
 	s.runWithout(0)
 }
 
+// restoreVotersBesideAbsentLearner restores nodes 1 and 2 from images in which node 3 is a learner, and isolates that node.
+func restoreVotersBesideAbsentLearner(s *simulation) {
+	learner := s.nodes[2]
+	learner.disk = nil
+	learner.startProcess()
+	for !learner.isRunning() {
+		s.runRound()
+	}
+	s.runWithout(learner.id)
+	images := []*disk{s.nodes[0].clone(), s.nodes[1].clone()}
+	s.runWithout(0)
+	for index, image := range images {
+		s.restartNode(s.nodes[index], false, image)
+	}
+	s.runWithout(learner.id)
+}
+
 // Each rule has faults, scripted or random, that lose a write only without it. The scripts run in the control group,
 // which has no record of its own to expose an old disk.
 func TestEachRuleIsNeeded(t *testing.T) {
@@ -102,6 +119,11 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		"a majority of copies waits": {editAnswers(func(e *Evidence, status *clusterpb.ReplicaStatus) {
 			e.Proof.IsCopied, status.IsLogCopied = false, false
 		}), restoreEveryNodeFromFiles},
+		"an unproven log waits for a learner": {mutation{editEvidence: func(e *Evidence) {
+			e.Metadata.Members = slices.DeleteFunc(slices.Clone(e.Metadata.Members), func(member *clusterpb.Member) bool {
+				return !member.Voter && member.NodeId != e.NodeID
+			})
+		}}, restoreVotersBesideAbsentLearner},
 		"a spent token proves nothing": {editAnswers(func(e *Evidence, status *clusterpb.ReplicaStatus) {
 			if status.HeldToken.GetSpenderStartId() != 0 {
 				status.HeldToken.SpenderStartId = e.StartID

@@ -42,7 +42,7 @@ type simulation struct {
 	// acknowledged has the ID of each acknowledged write, by index - 1, since the latest accepted restore.
 	acknowledged         []uint64
 	acceptedRestoreCount uint64
-	// isExcused ends the run: an undetectable restore has taken the last copy of a write from the voters, which the assumptions exclude.
+	// isExcused ends the run: an undetectable restore has taken the last copy of a write, which the assumptions exclude.
 	isExcused        bool
 	hasRestoredImage bool
 	violation        string
@@ -219,15 +219,15 @@ func (s *simulation) replaceDisk(n *node, kind diskKind) {
 	if s.random.IntN(4) > 0 {
 		n.marker = syncmarker.Position{}
 	}
-	s.isExcused = s.isExcused || s.hasRestoredImage && slices.ContainsFunc(s.nodes, (*node).listsNoVoterWithLastWrite)
+	s.isExcused = s.isExcused || s.hasRestoredImage && slices.ContainsFunc(s.nodes, (*node).listsNoMemberWithLastWrite)
 }
 
-// listsNoVoterWithLastWrite reports whether every voter that the disk of n lists has lost the last acknowledged write.
-func (n *node) listsNoVoterWithLastWrite() bool {
+// listsNoMemberWithLastWrite reports whether every member that the disk of n lists has lost the last acknowledged write.
+func (n *node) listsNoMemberWithLastWrite() bool {
 	index := len(n.acknowledged) - 1
 	return index >= 0 && n.disk != nil && len(n.entries) > 0 && !slices.ContainsFunc(n.metadata.Members, func(member *clusterpb.Member) bool {
 		other := n.nodes[member.NodeId-1]
-		return member.Voter && other.disk != nil && len(other.entries) > index && other.entries[index].id == n.acknowledged[index]
+		return other.disk != nil && len(other.entries) > index && other.entries[index].id == n.acknowledged[index]
 	})
 }
 

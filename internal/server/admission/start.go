@@ -20,6 +20,9 @@ type answers struct {
 	pendingNodeID uint64
 	// absentNodeID is a voter that does not answer, has lost its log or is fenced; 0 if none.
 	absentNodeID uint64
+	// absentLearnerID is a learner that has joined and does not answer; 0 if none. If the voters' disks are old, it can
+	// have become a voter since, and be the only node with the later entries.
+	absentLearnerID uint64
 	// hasMajority and hasCopiedMajority count this replica too. A copy is no evidence of what a majority has committed.
 	hasMajority, hasCopiedMajority, hasLeader bool
 	// hasIndependentLeader is whether a majority without this replica follows one leader, which answers too.
@@ -55,6 +58,8 @@ func (e *Evidence) summarizeAnswers() (summary answers) {
 		if status == nil {
 			if member.Voter {
 				summary.absentNodeID = member.NodeId
+			} else if member.ReplicaId != 0 && !peer.IsLive {
+				summary.absentLearnerID = member.NodeId
 			}
 			continue
 		}
@@ -160,6 +165,8 @@ func (e *Evidence) checkProof(summary answers) (wait Decision) {
 	switch {
 	case summary.absentNodeID != 0:
 		wait = newReportedWait(format, fmt.Sprintf("node %d is down or has lost its log", summary.absentNodeID), e.describeOverride())
+	case summary.absentLearnerID != 0:
+		wait = newReportedWait(format, fmt.Sprintf("node %d, which was joining the group, is down", summary.absentLearnerID), e.describeOverride())
 	case e.Control.IsWaived:
 	case !IsStartChecked(e.Metadata) || len(awaitedIDs) > 0 && e.ControlAnswerAge > MaxControlAnswerAge:
 		// Every disk of the group can be old.
@@ -172,7 +179,7 @@ func (e *Evidence) checkProof(summary answers) (wait Decision) {
 	case len(awaitedIDs) > 0:
 		wait = newWitnessWait(awaitedIDs)
 	}
-	wait.MayLackEntries = summary.absentNodeID != 0 || summary.hasCopiedMajority
+	wait.MayLackEntries = summary.absentNodeID != 0 || summary.absentLearnerID != 0 || summary.hasCopiedMajority
 	return wait
 }
 
