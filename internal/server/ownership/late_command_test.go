@@ -74,13 +74,12 @@ func TestCreationKeepsAQuarantinedCopyAtClusterVersion4(t *testing.T) {
 	}
 }
 
-func TestDirectoryOwnershipOfAnEarlierRestoreDeletesNoCopyAtClusterVersion4(t *testing.T) {
-	t.Parallel()
-	s := newScriptAtVersion4(t)
-	var late message
+// restoreTwice restores group 1 with a partition that the directory lacks, and accepts a second restore of the same disks.
+// It returns the first recovery's last command for which isLate holds.
+func (s script) restoreTwice(isLate func(*clusterpb.Command) bool) (late message) {
 	s.reconcile = editActions(func(_ *Records, actions *Actions) {
 		for _, proposal := range actions.Proposals {
-			if proposal.Command.GetApplyDirectoryOwnership() != nil {
+			if isLate(proposal.Command) {
 				late = message{groupID: proposal.GroupID, command: proposal.Command, expectedHistory: proposal.ExpectedHistory}
 			}
 		}
@@ -94,6 +93,13 @@ func TestDirectoryOwnershipOfAnEarlierRestoreDeletesNoCopyAtClusterVersion4(t *t
 	s.groups[1].needsAcceptance = true
 	s.step++
 	s.startGroup(s.groups[1])
+	return late
+}
+
+func TestDirectoryOwnershipOfAnEarlierRestoreDeletesNoCopyAtClusterVersion4(t *testing.T) {
+	t.Parallel()
+	s := newScriptAtVersion4(t)
+	late := s.restoreTwice(func(command *clusterpb.Command) bool { return command.GetApplyDirectoryOwnership() != nil })
 	if err := s.deliverMessage(late); err == nil || s.groups[1].catalog.GetStore(1) == nil {
 		t.Errorf("{%v} has returned %v, and store 1 is {%v}; expected a refusal and the store", late.command, err, s.groups[1].catalog.GetStore(1))
 	}
@@ -118,5 +124,53 @@ func TestActivationIsRefusedIfOnlyTheDestinationKnowsThatAQueuedMoveHasStarted(t
 	_ = s.deliverMessage(late)
 	if ids := s.listServingGroups("p"); !slices.Equal(ids, []uint64{2}) {
 		t.Errorf("groups %v serve after the activation; expected [2], because the source's partition is suspended", ids)
+	}
+}
+
+// The source returns and completes the move before it hears of the abort, and then loses its disks.
+func TestRevokedMoveThatARebuiltDestinationHasActivatedIsCompleted(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.requestCreation("p", 1)
+	s.stepIntent("p")
+	move := &messagepb.Move{
+		Id: s.control.allocateID(1, 2), Partition: "p", SourceGroup: 1, DestinationGroup: 2,
+		Options: &messagepb.MoveOptions{}, Progress: &messagepb.MoveProgress{State: stateQueued},
+	}
+	s.control.storeChanges(Actions{Moves: []*clusterpb.MoveRecord{{Move: move, Revision: 1}}})
+	runTracker := func() {
+		for range 30 {
+			s.step++
+			s.stepTracker(move.Id)
+		}
+	}
+	runTracker()
+	s.groups[1].isDown = true
+	s.stepPoll(s.groups[1])
+	s.stepPoll(s.groups[1]) // The second failure is an outage.
+	s.cancelMove(move.Id)
+	runTracker()
+	if record := s.control.Moves[move.Id]; !record.IsAbortPending {
+		t.Fatalf("the move's record is {%v}; expected a pending abort", record)
+	}
+	s.injectFault(eventRebuild, s.groups[2])
+	s.groups[1].isDown = false
+	for range 10 {
+		s.stepMover(s.groups[1], move.Id)
+	}
+	s.injectFault(eventRebuild, s.groups[1])
+	s.runControl()
+	runTracker()
+	if ids, entry := s.listServingGroups("p"), s.control.Entries["p"]; !slices.Equal(ids, []uint64{2}) || entry.GetGroup() != 2 {
+		t.Errorf("groups %v serve, and the directory has {%v}; expected group 2 in both", ids, entry)
+	}
+}
+
+func TestQuarantineOfAnEarlierRestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	late := s.restoreTwice(func(command *clusterpb.Command) bool { return command.GetQuarantinePartition() != nil })
+	if late.command == nil || s.deliverMessage(late) == nil {
+		t.Errorf("the first recovery has proposed {%v}; expected a quarantine that the second one refuses", late.command)
 	}
 }

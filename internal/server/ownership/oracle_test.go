@@ -101,7 +101,6 @@ func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned,
 	case wasQuarantined && sent.command.GetDropPartition() == nil:
 		s.reportViolation("deleted copy: {%v} has deleted the quarantined copy of partition %q from group %d", sent.command, name, sent.groupID)
 	case isUnprotected:
-	case s.clusterVersion == clusterpb.ClusterVersion4 && sent.senderID == 0 && s.isSupersededCopyOfRestoredGroup(sent):
 	case isRecovery && wasOwned && removed.lastWrites != keyWrites{}:
 		s.reportViolation("deleted copy: a forced recovery has deleted partition %q from group %d", name, sent.groupID)
 	case s.givenUpAt[name] > removed.lineage:
@@ -115,13 +114,6 @@ func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned,
 	}):
 		s.reportViolation("deleted copy: group %d has deleted the only copy of partition %q", sent.groupID, name)
 	}
-}
-
-// isSupersededCopyOfRestoredGroup reports whether sent discards a copy that a restore has brought back, although a later
-// move of its partition has completed. Version 4 cannot quarantine that.
-func (s *simulation) isSupersededCopyOfRestoredGroup(sent message) bool {
-	discard := sent.command.GetDiscardIncoming()
-	return discard != nil && s.groups[sent.groupID].acceptedCount > 0 && s.control.Entries[discard.Partition].GetCompletedMoveId() > discard.MoveId
 }
 
 func (s *simulation) hasCompleteCopy(lineage int, key string) bool {

@@ -115,13 +115,13 @@ func TestRandomFaultsWithSplits(t *testing.T) {
 	runSeeds(t, newSplittingSimulation, *seedCount/3, append([]event{eventSplit, eventReplayedSplit}, allEvents...))
 }
 
-// In the first three seeds a group has a split that another history has rejected. In the others, an unfinished split applies to a restored
-// parent, a quarantine arrives after a second restore, and a restored source unfreezes or confirms a commit. In the last two, an obsolete copy
+// In the first two seeds a group has a split that another history has rejected. In the others, an unfinished split applies to a restored
+// parent, and a restored source unfreezes or confirms a commit. In the last two, an obsolete copy
 // is the only one, and a recovery under other records has brought a dropped partition back.
 // They show that only while the simulation's draws stay the same.
 func TestSeedsWithSplitsThatHaveFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{18959, 63062, 98845, 35681, 5578, 67757, 86613, 48926, 86166} {
+	for _, seed := range []uint64{18959, 63062, 35681, 67757, 86613, 48926, 86166} {
 		if violation := newSplittingSimulation(seed, Reconcile).runSteps(); violation != "" {
 			t.Errorf("seed %d at %s", seed, violation)
 		}

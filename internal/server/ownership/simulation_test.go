@@ -307,12 +307,11 @@ func (s *simulation) needsCancellation(id uint64) bool {
 	})
 }
 
-// In the first two seeds a rebuilt destination activates a revoked move, and in the next two a restored one receives a late
-// Activate. In the last, an obsolete copy is the only one.
+// In the first two seeds a restored destination receives a late Activate. In the last, an obsolete copy is the only one.
 // They show that only while the simulation's draws stay the same.
 func TestSeedsThatHaveFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{53635, 102870, 101382, 268858, 35192} {
+	for _, seed := range []uint64{101382, 268858, 35192} {
 		if violation := newSimulation(seed, Reconcile).runSteps(); violation != "" {
 			t.Errorf("seed %d at %s", seed, violation)
 		}
