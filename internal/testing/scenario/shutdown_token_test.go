@@ -81,3 +81,22 @@ func TestImageWithAShutdownTokenDoesNotVoteOnceItsNodeHasRun(t *testing.T) {
 	c.applyToNodes(c.StartNode, writerID)
 	records.checkRecords(sourceGroup)
 }
+
+func TestAcceptanceEndsTheWaitForADeadTokenHolderWithoutLoss(t *testing.T) {
+	c := startCluster(t)
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "old")
+	c.waitUntilCurrent(sourceGroup)
+	const tokenHolderID, laggingID, stoppedID uint64 = 4, 5, 6
+	c.applyToNodes(c.KillNode, laggingID)
+	records.putRecord("key", "new")
+	c.applyToNodes(c.TerminateNode, stoppedID)
+	c.applyToNodes(c.KillNode, tokenHolderID)
+	c.applyToNodes(c.StartNode, laggingID, stoppedID)
+	c.waitUntilFenced(fmt.Sprintf("depended on node %d", tokenHolderID), stoppedID)
+	c.requireAcceptAllStates("--yes", "1 accepted")
+	records.checkRecords(sourceGroup)
+	c.applyToNodes(c.StartNode, tokenHolderID)
+	c.waitUntilCurrent(sourceGroup)
+	c.checkReplicas(records.partition, sourceGroup)
+}

@@ -1,0 +1,64 @@
+package scenario
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+)
+
+// copyStoppedDisk makes a file copy of a stopped node's disk. restoreDisk replaces the disk by it, on a rebooted host.
+func (c *testCluster) copyStoppedDisk(id uint64) (restoreDisk func()) {
+	directory, backup := c.getNode(id).DataDirectory, filepath.Join(c.t.TempDir(), "backup")
+	c.requireNoError(os.CopyFS(backup, os.DirFS(directory)))
+	return func() {
+		c.applyToNodes(c.destroyNode, id)
+		c.requireNoError(os.Rename(backup, directory))
+		c.applyToNodes(c.rebootHost, id)
+	}
+}
+
+// The first node's disk holds the acceptance until the other nodes, whose syncs are slow, have adopted it too.
+func TestBackupsFromDuringAnAcceptanceDoNotServeLater(t *testing.T) {
+	c := startCluster(t)
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "old")
+	controlIDs, nodeIDs := listInitialMembers(controlGroup), listInitialMembers(sourceGroup)
+	c.waitUntilRecorded(nodeIDs...)
+	c.applyToNodes(c.KillNode, nodeIDs...)
+	c.applyToNodes(c.copyDisk, nodeIDs...)
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	c.waitUntilFenced("copied files", nodeIDs...)
+	c.setFaults(faultinject.Faults{SyncDelay: 3 * time.Second}, nodeIDs[1:]...)
+	acceptance := make(chan error, 1)
+	go func() { acceptance <- c.tryCommand("group accept-restore %d --yes", sourceGroup) }()
+	c.waitUntil(func() error {
+		return checkCondition(c.getReplicaStatus(nodeIDs[0]).RestoreInProgress, "node %d has not adopted the acceptance", nodeIDs[0])
+	})
+	c.applyToNodes(c.KillNode, nodeIDs...)
+	var restoreDisks []func()
+	for _, id := range nodeIDs {
+		restoreDisks = append(restoreDisks, c.copyStoppedDisk(id))
+	}
+	c.setFaults(faultinject.Faults{}, nodeIDs...)
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	if err := <-acceptance; err != nil {
+		c.acceptSourceRestore()
+	}
+
+	// The control group records nothing after the command has returned.
+	for _, id := range controlIDs {
+		c.isolateNode(id, nodeIDs)
+	}
+	records.putRecord("key", "new")
+	for _, restoreDisk := range restoreDisks {
+		restoreDisk()
+	}
+	c.applyToNodes(c.StartNode, nodeIDs...)
+	c.requireSilence(records.partition, nodeIDs...)
+	c.setFaults(faultinject.Faults{}, controlIDs...)
+	c.waitUntilFenced("old", nodeIDs...)
+	c.requireSilence(records.partition, nodeIDs...)
+}
