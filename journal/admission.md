@@ -26,8 +26,9 @@ A run ends early, in about 7% of the seeds, if an image replaces the voters' las
 - Seed 47908 lost a write after an acceptance. The model's operator had gone on before the control group had recorded the new leader, which the real command waits for.
   Until then an acceptance covers any disk that starts. I corrected the model, and the manual states that window.
 - Seed 160752, the only failure among 200,000, restored both voters from images that were taken while the third node was a learner, and the control group had no later record. The third node, by then a voter,
-  had the write and was cut off. That is a rollback of every voter, but the manual's assumption did not name it; it does now, and so does the model. Waiting for learners too would
-  catch this case, but not a replaced member, and a dead learner would then stop its group after a power loss.
+  had the write and was cut off. The first answer was to widen the manual's assumption and the model's excuse. But the images list that node, so a rule can detect it: an unproven
+  log now also waits for a learner that has joined and does not answer. A dead learner therefore stops its group after a power loss, as a dead voter does. A node that joined after
+  the images were taken is listed nowhere, so the assumption still names that case.
 
 The model lacks damaged logs, the formation of a group, moves and a restored control group beside a data group. Package `ownership` and the tests with processes cover those.
 

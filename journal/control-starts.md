@@ -47,7 +47,8 @@ Later changes to the simulation's draws found two more faults, in three seeds:
 
 After these fixes, 100,000 seeds with splits pass, and one of 300,000 without them fails. In seed 40716 a source delivers an abort 226 steps after it decided it. Meanwhile the
 partition has moved to a third group, which is then restored to before that move. The abort deletes the outdated copy at its destination, which was the last. The
-source knows nothing of the later owner's disks, so this is not fixed, and the check does not exempt it.
+source knows nothing of the later owner's disks, so this is not fixed, and the check does not exempt it. The accepted restore is what lost the partition: with a prompt
+abort, the result is the same. [The manual](../docs/recovery.md#limits) says so.
 
 ## For a rebuild of the control group
 

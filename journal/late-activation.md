@@ -22,9 +22,10 @@ Reading the code showed a third that needs no late message. The destination's re
 | **Only a restored or rebuilt destination reads it, while it is prepared** | Chosen. A later restore of the source finds it prepared, and so revokes the move. The check is the leader's, and logs nothing. |
 | **A recovery under old records revokes the incoming moves of each name that it keeps** | Chosen, for a destination with its first history. |
 
-The costs: a cutover into a group that was ever restored or rebuilt takes one more round trip, and waits while its leader reaches no source replica. A leader
+The costs: a cutover into a group that was ever restored or rebuilt takes one more round trip, and waits while none of its members reaches a source replica. A leader
 that has had no answer from the control group since its start behaves alike. At first that included every group that had never restarted, because a new log made no such call, and
-`TestCommitReachesACutOffDestinationLeaderThroughAFollower` then failed with cutovers of 7 s. Under old records, an accepted reboot of a source aborts its moves.
+`TestCommitReachesACutOffDestinationLeaderThroughAFollower` then failed with cutovers of 7 s. A restored group had the same delay, until its leader also asked its
+followers to read the commit. Each read still begins while the leader is prepared. Under old records, an accepted reboot of a source aborts its moves.
 
 ## Quarantines
 
@@ -36,7 +37,7 @@ leader's check remains for the copies that the previous release has quarantined.
 reverts the quarantine just before it. The guarantees assume that there is none.
 
 At version 4 a recovery also deleted a prepared incoming copy that the directory did not assign, which was the only copy in 4 of 10,000 seeds. It now revokes that copy. The garbage
-collection still frees it if a later move has completed, as the previous release did; in 1 of 10,000 seeds other restores have destroyed every later copy by then.
+collection frees it once a later move has completed, and [a read has shown that its owner serves](control-starts.md#results).
 
 ## A restored source proves nothing
 

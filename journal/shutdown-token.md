@@ -23,6 +23,14 @@ A holder discards the token once its log has a change of members, since other vo
 **Cost.** Two exchanges of status, up to one call to the control group and one sync at a stop, and one more exchange at the start. If the dead node returns and the holder dies during the reboot, the group waits for an operator,
 even if the marker has survived. Stopping a group's nodes one by one, and starting only the first two, is the same case. A node that is itself stopping refuses tokens, so stopping them together is not.
 
+A review looked for a way to let the marker suffice there, and found no cheap one. The node cannot tell a dead holder from a paused one, which would redeem an image later.
+
+| Option | Result |
+| --- | --- |
+| The token expires | An answer would depend on a clock, which stops in a paused machine. |
+| A stopping holder tells the control leader that its tokens have ended | Safe, but it covers neither a holder that crashes nor the control group. Not built. |
+| The node stays out of Raft until the control group has recorded a later term for it | Safe for data groups, with a durable write at such a start. Not built; it is the one to try. |
+
 **Not covered:** a peer that dies during a control node's reboot, a holder that restarts or loses its leadership meanwhile, and a power loss.
 
 ## A power loss beside a long-dead node

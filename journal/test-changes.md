@@ -360,3 +360,16 @@ expects no record outside a store's bounds, and also compares the bounds and the
 
 `TestUnreceivedResponsesCountAgainstTheLimit/cancel` failed once on an overloaded machine, with one response still reserved. gRPC's `preprocessData` drops the frame of a stream that has just been reset
 without freeing it, so the reservation ends only at the next garbage collection, which that case forbids. The test now cancels once each response has begun to arrive. Its check is unchanged.
+
+## Review of the changes for admission, late activations and control starts
+
+A model that wrote none of them read each change, and ran the pinned seeds with one rule removed at a time.
+
+| Change | Verdict |
+| --- | --- |
+| The tests of package `replica`, and the two that moved to `admission` | As strict. |
+| `TestUnreceivedResponsesCountAgainstTheLimit/cancel` | The same check of a narrower set-up. A response that crosses its cancellation is no longer tested. |
+| The five expected failures of `ownership`, the queued move, and the fixtures of `control` | Stricter or the same. At version 4 the oracle still exempts the faults of a restored control group, which the manual lists. |
+| The pinned seeds 53635, 102870, 98845 and 5578 | Weaker: each passed without its rule, because the draws had changed. `TestRevokedMoveThatARebuiltDestinationHasActivatedIsCompleted` and `TestQuarantineOfAnEarlierRestoreIsRefused` replace three, and two other seeds cover the rule of 98845. The other ten fail without their rules. |
+| The exemption for a superseded incoming copy at version 4 | Weaker, and no longer needed, because the collection now waits for a serving owner. Removed. |
+| The admission simulation's excuse for an absent learner | Weaker. [A rule](admission.md) now covers the case, and the excuse needs every listed member to have lost the write. |
