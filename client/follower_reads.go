@@ -47,6 +47,8 @@ func (d *deadlineSinceStart) hasPassed() bool {
 
 // followerHint is the latest follower_read_percent of a partition's leader.
 type followerHint struct {
+	// leader has given the hint, which does not hold for the partition's next owner.
+	leader    atomic.Pointer[node]
 	percent   atomic.Uint32
 	expiresAt deadlineSinceStart
 }
@@ -58,28 +60,29 @@ type replicaReads struct {
 	avoidedUntil deadlineSinceStart
 }
 
-func (c *call) getFollowerReadPercent() uint32 {
+func (c *call) getFollowerReadPercent(leader *node) uint32 {
 	if fixed := c.client.settings.followerReadPercent; fixed != nil {
 		return *fixed
 	}
-	if hint := &c.entry.followerHint; hint.percent.Load() > 0 && !hint.expiresAt.hasPassed() {
+	if hint := &c.entry.followerHint; hint.percent.Load() > 0 && hint.leader.Load() == leader && !hint.expiresAt.hasPassed() {
 		return hint.percent.Load()
 	}
 	return 0
 }
 
 // recordFollowerHint takes the percentage in the response of a successful attempt at the leader.
-func (c *call) recordFollowerHint() {
+func (c *call) recordFollowerHint(leader *node) {
 	response, hasPercent := c.response.(interface{ GetFollowerReadPercent() uint32 })
 	if hint := &c.entry.followerHint; hasPercent && (response.GetFollowerReadPercent() > 0 || hint.percent.Load() > 0) {
 		hint.expiresAt.setTimeout(followerHintTimeout)
 		hint.percent.Store(response.GetFollowerReadPercent())
+		hint.leader.Store(leader)
 	}
 }
 
 // attemptRead is attempt at leader, unless a follower answers the read first.
 func (c *call) attemptRead(ctx context.Context, owner *group, leader *node) outcome {
-	if percent := c.getFollowerReadPercent(); percent > 0 && len(c.visited) == 0 {
+	if percent := c.getFollowerReadPercent(leader); percent > 0 && len(c.visited) == 0 {
 		if request, key := copyForFollower(c.request); request != nil && c.getMultiplexedMethod() != notMultiplexed {
 			if follower := selectReplica(*owner.members.Load(), leader, key, rand.Uint32N(100) < percent); follower != leader {
 				if result, isAnswered := c.attemptAtFollower(ctx, follower, request); isAnswered {
@@ -92,7 +95,7 @@ func (c *call) attemptRead(ctx context.Context, owner *group, leader *node) outc
 	}
 	result := c.attempt(ctx, owner, leader)
 	if result.err == nil {
-		c.recordFollowerHint()
+		c.recordFollowerHint(leader)
 	}
 	return result
 }

@@ -97,3 +97,12 @@ func TestCopyForAFollowerHasEveryField(t *testing.T) {
 		}
 	}
 }
+
+func TestHintOfOneLeaderDoesNotHoldForAnother(t *testing.T) {
+	source, destination := &node{}, &node{}
+	read := &call{client: &Client{}, entry: &partitionEntry{}, response: &bulkmoverpb.GetResponse{FollowerReadPercent: 75}}
+	read.recordFollowerHint(source)
+	if percent := read.getFollowerReadPercent(destination); percent != 0 {
+		t.Errorf("%d%% of the reads go to the destination's followers; expected none", percent)
+	}
+}

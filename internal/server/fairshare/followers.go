@@ -19,7 +19,11 @@ const (
 	busyWindowCount, busyUsageFraction = 2, 0.25
 )
 
-func (o *observation) isBusyWithReads(maxUsage float64, isNodeBusy bool) bool {
+// isBusyWithReads is false for a partition that only catches up at the rate that its neighbors' calls allow it.
+func (o *observation) isBusyWithReads(maxUsage float64, isNodeBusy bool, equalUsage float64) bool {
+	if o.isHeavy && o.usage <= neighborRateFactor*equalUsage {
+		return false
+	}
 	return (o.isHeavy || isNodeBusy && o.usage >= busyUsageFraction*maxUsage) && o.readUsage > minReadFraction*o.usage
 }
 

@@ -12,7 +12,7 @@ const (
 	// These are baseline latencies, in seconds: the one that is assumed until a neighbor has one, and the lowest.
 	priorBaselineSeconds, minBaselineSeconds = 0.004, 0.001
 	// The heavy partitions share the ordinary window times a scale, which follows the neighbors' latency.
-	minScale, maxScale = 0.25, 64
+	minScale, maxScale = 0.5, 64
 	// The scale keeps targetSlowFraction of the neighbors' calls slow. priorSampleCount is added to the number of calls.
 	targetSlowFraction, priorSampleCount = 0.006, 4
 	// In a second, the logarithm of the scale rises by at most increaseRate, and falls by at most decreaseRate.
@@ -23,6 +23,8 @@ const (
 	// A partition may always make neighborRateFactor times as many calls as its neighbors together, while that keeps their
 	// sum under spareCoreFraction of the cores. One that has just moved here has no normal usage yet.
 	neighborRateFactor, spareCoreFraction = 2, 0.6
+	// Gets and writes cost about the same CPU time in every partition, so equalRateFactor times as many are always allowed.
+	equalRateFactor = 1.5
 	// The scale returns to 1 after scaleTimeout without a limited partition.
 	scaleTimeout = time.Second
 	// A partition with over drainingFactor times its window in progress has calls from before it had a neighbor.
@@ -143,7 +145,7 @@ func (c *controller) computeFactor(neighbors neighborSummary, seconds float64) f
 }
 
 // decideWindows returns the windows after an interval of length elapsed. No measurement has to precede their bound.
-// The scale only lends the heavy partitions what the neighbors' latency leaves, and takes at most three quarters from them.
+// The scale only lends the heavy partitions what the neighbors' latency leaves, and takes at most half from them.
 func (c *controller) decideWindows(observations []observation, elapsed time.Duration) (result decision) {
 	limitedCount := 0
 	c.drainedTime += elapsed
@@ -168,7 +170,7 @@ func (c *controller) decideWindows(observations []observation, elapsed time.Dura
 	} else if limitedCount > 0 && neighbors.baselineSeconds > 0 {
 		c.scale = min(max(c.scale*c.computeFactor(neighbors, min(elapsed, 2*updateInterval).Seconds()), minScale), maxScale)
 	}
-	if c.harmedTime += elapsed; c.scale > 2*minScale {
+	if c.harmedTime += elapsed; c.scale > 1.5*minScale {
 		c.harmedTime = 0
 	}
 	switch {
@@ -189,9 +191,10 @@ func (o *observation) computeWeight(weight, meanUsage float64, elapsed time.Dura
 	return min(max(weight*math.Exp(elapsed.Seconds()*(1-o.usage/meanUsage)), 1.0/maxWeight), maxWeight)
 }
 
-// computeCreditRate returns the usage that the partition of o may have beyond its window.
-func (s *share) computeCreditRate(o *observation, decided *decision) float64 {
-	neighbors, equalUsage := decided.neighbors, 0.0
+// updateCreditRate sets the usage that the partition of o may have beyond its window.
+func (s *share) updateCreditRate(o *observation, decided *decision) {
+	neighbors, scanUsage := decided.neighbors, 0.0
+	s.equalUsage = 0
 	isIncluded := o.isInteractive && !o.isHeavy
 	if isIncluded {
 		neighbors.usage -= o.usage
@@ -201,10 +204,15 @@ func (s *share) computeCreditRate(o *observation, decided *decision) float64 {
 			unitRate -= o.unitRates[kind]
 		}
 		// The cost of a kind that the partition does not use is only the prior one.
-		if o.unitRates[kind] >= 1 {
-			equalUsage += neighborRateFactor * unitRate * s.getUnitCost(Kind(kind)).Seconds()
+		switch usage := unitRate * s.getUnitCost(Kind(kind)).Seconds(); {
+		case o.unitRates[kind] < 1:
+		case Kind(kind) == KindScan:
+			scanUsage = usage
+		default:
+			s.equalUsage += usage
 		}
 	}
 	spareUsage := (spareCoreFraction*float64(s.scheduler.host.CoreCount) - neighbors.usage) / float64(max(decided.limitedCount, 1))
-	return max(normalHeadroom*s.normalUsage, min(equalUsage, spareUsage))
+	s.creditRate = max(normalHeadroom*s.normalUsage, min(neighborRateFactor*(s.equalUsage+scanUsage), spareUsage),
+		equalRateFactor*s.equalUsage/float64(max(decided.limitedCount, 1)))
 }

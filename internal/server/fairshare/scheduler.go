@@ -265,8 +265,8 @@ func (s *Scheduler) update(now time.Time) {
 	isNodeBusy, hasFollowerReads := startedCost > busyWindowCount*decided.windows.ordinary, false
 	for index, found := range shares {
 		found.mutex.Lock()
-		found.updateFollowerPercent(observations[index].isBusyWithReads(maxUsage, isNodeBusy), elapsed)
-		found.creditRate = found.computeCreditRate(&observations[index], &decided)
+		found.updateCreditRate(&observations[index], &decided)
+		found.updateFollowerPercent(observations[index].isBusyWithReads(maxUsage, isNodeBusy, found.equalUsage), elapsed)
 		hasFollowerReads = hasFollowerReads || found.exactFollowerPercent > 0
 		found.updateLightness(now, observations[index].isLight(maxUsage))
 		found.weight = observations[index].computeWeight(found.weight, decided.meanUsage, elapsed)

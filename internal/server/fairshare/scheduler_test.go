@@ -288,3 +288,16 @@ func TestArrivingPartitionWithItsNeighborsRateIsNotHeldBack(t *testing.T) {
 		}
 	})
 }
+
+// A read's measured time includes its wait for the disk or a core, so it can exceed what the node seems to have to spare.
+func TestCallsAtTheNeighborsRateHaveCreditWhateverTheirMeasuredTime(t *testing.T) {
+	s := newSimulation(0)
+	arrived := s.scheduler.addShare(s.getTime(), "arrived")
+	arrived.kinds[KindGet].costSeconds = 0.001
+	rates := [kindCount]float64{KindGet: 5000}
+	own := observation{isHeavy: true, unitRates: rates, usage: 5, readUsage: 5}
+	arrived.updateCreditRate(&own, &decision{limitedCount: 1, neighbors: neighborSummary{usage: 2, unitRates: rates}})
+	if arrived.creditRate <= own.usage || own.isBusyWithReads(own.usage, true, arrived.equalUsage) {
+		t.Errorf("the credit rate is %v; expected over %v, and no follower reads", arrived.creditRate, own.usage)
+	}
+}

@@ -56,6 +56,8 @@ type share struct {
 	// credit is what the partition may start beyond its window, as of creditedAt. It grows by creditRate a second.
 	credit                  time.Duration
 	creditRate, normalUsage float64
+	// equalUsage is what the partition would use for as many gets and writes as its neighbors make.
+	equalUsage float64
 	// Of this interval's arrivalCount calls, excessCount exceeded both the window and the credit.
 	arrivalCount, excessCount int
 	// excessFraction is their moving average. The partition isHeavy while that is over a half.
