@@ -96,13 +96,14 @@ A rate that is slightly too high fills every queue, so it has to be found by fee
 underestimated twofold, a neighbor waits twice as long, and the partition's rate falls by itself. It needs no trigger, and a stall changes nothing in it.
 
 The first design had rejected a window because a slow disk would make it refuse normal traffic. So a call may also start on a credit that grows at 1.25 times the partition's usual rate.
-The window is proportional to the neighbors' baseline, because the promise is. Feedback remains only to lend, and to take at most three quarters.
+The window is proportional to the neighbors' baseline, because the promise is. Feedback remains only to lend, and to take at most half.
 
 | Tried | Result | Now |
 | --- | --- | --- |
 | Equal windows for two overloaded partitions | 46% and 49% of the simulated node: a rate is a window divided by a latency | A weight makes their usages converge |
 | Learn a baseline once the backlog from before the window has drained | A neighbor's first calls ended in the same interval. Its baseline was 135 ms, and the window as large. | They are ignored for 60 ms more |
-| No credit without a usual rate | After a cutover on the `slow` profile, a partition with its neighbors' traffic had a median read of 21 to 37 ms for 5 s, instead of 6. The simulation gave a p99 of 144 ms. | It may make twice its neighbors' calls, and its reads stay at the leader for 0.4 s |
+| No credit without a usual rate | After a cutover on the `slow` profile, a partition with its neighbors' traffic had a median read of 21 to 37 ms for 5 s, instead of 6. The simulation gave a p99 of 144 ms. | See the next row |
+| Twice its neighbors' calls up to 60% of the cores, and a lowest window of a quarter | It passed the simulation, and two real moves were worse, with a p99 of 1 to 7 s. The guesses: measured time includes waiting, so no cores seemed spare, and the client sent the source's percentage of reads to the destination's cold followers. | Gets and writes at 1.5 times the neighbors' rate always pass, a percentage belongs to one leader, and the lowest window is a half. No real move has measured this. |
 | A client's stream waits up to 3 ms between messages while it is slow | A neighbor that shared the hot partition's client had a median read of 5.9 ms beside writes, and 3.5 with its own | Not beside a light partition: 3.7 to 3.8 ms |
 
 ## Results
@@ -120,3 +121,6 @@ The window is proportional to the neighbors' baseline, because the promise is. F
 | `graph`, from a cutover | 109,000/s | 5.9 to 14.5 | 2.48 | 40% |
 
 The first second no longer differs from the others.
+
+With a lowest window of a quarter and a slow call at 1.45 times the baseline, on a host that stole CPU time, `graph` gave 3.12 and from a cutover 2.20. `writes` gave 1.68, with a goodput of 11%.
+The cause of the `graph` ratio is not known. Its sender has four times as many calls in flight as the others, and no window bounds the cost of refusing them.
