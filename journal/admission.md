@@ -25,6 +25,8 @@ A run ends early, in about 7% of the seeds, if an image replaces the voters' las
   found five of the six within 18,000 seeds. That is too slow for CI, so five rules now have scripts that must lose a write without them.
 - Seed 47908 lost a write after an acceptance. The model's operator had gone on before the control group had recorded the new leader, which the real command waits for.
   Until then an acceptance covers any disk that starts. I corrected the model, and the manual states that window.
+  A file backup from that window also kept the acceptance for good: on real processes, the control group later started from one without an operator, and lacked a partition. An accepted
+  node now rewrites its origin record, so a later copy is recognized and loses the acceptance.
 - Seed 160752, the only failure among 200,000, restored both voters from images that were taken while the third node was a learner, and the control group had no later record. The third node, by then a voter,
   had the write and was cut off. The first answer was to widen the manual's assumption and the model's excuse. But the images list that node, so a rule can detect it: an unproven
   log now also waits for a learner that has joined and does not answer. A dead learner therefore stops its group after a power loss, as a dead voter does. A node that joined after

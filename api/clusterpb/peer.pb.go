@@ -726,9 +726,11 @@ func (x *ReplicaMetadata) GetShutdownToken() *ShutdownToken {
 type AcceptedRecovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most up-to-date log among the voters that ran when the restore was accepted.
-	VoteFloor     *LogEnd `protobuf:"bytes,1,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoteFloor *LogEnd `protobuf:"bytes,1,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`
+	// The origin record names the accepted files, so a log that counts as a copy was made after the acceptance.
+	HasOriginRecord bool `protobuf:"varint,460,opt,name=has_origin_record,json=hasOriginRecord,proto3" json:"has_origin_record,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AcceptedRecovery) Reset() {
@@ -766,6 +768,13 @@ func (x *AcceptedRecovery) GetVoteFloor() *LogEnd {
 		return x.VoteFloor
 	}
 	return nil
+}
+
+func (x *AcceptedRecovery) GetHasOriginRecord() bool {
+	if x != nil {
+		return x.HasOriginRecord
+	}
+	return false
 }
 
 // LogEnd is the last entry of a node's log.
@@ -2900,10 +2909,11 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0eshutdown_token\x18\xa4\x03 \x01(\v2#.bulkmover.cluster.v1.ShutdownTokenR\rshutdownToken\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"O\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"|\n" +
 	"\x10AcceptedRecovery\x12;\n" +
 	"\n" +
-	"vote_floor\x18\x01 \x01(\v2\x1c.bulkmover.cluster.v1.LogEndR\tvoteFloor\"`\n" +
+	"vote_floor\x18\x01 \x01(\v2\x1c.bulkmover.cluster.v1.LogEndR\tvoteFloor\x12+\n" +
+	"\x11has_origin_record\x18\xcc\x03 \x01(\bR\x0fhasOriginRecord\"`\n" +
 	"\x06LogEnd\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
 	"\bposition\x18\x02 \x01(\v2!.bulkmover.cluster.v1.LogPositionR\bposition\"F\n" +

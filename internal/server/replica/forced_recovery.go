@@ -58,6 +58,9 @@ func (r *Replica) adoptForcedRecovery() (err error) {
 	if err := r.config.SyncMarker.WritePosition(syncmarker.Position{}); err != nil {
 		return err
 	}
+	if accepted != nil {
+		accepted.HasOriginRecord = r.writeLogOrigin()
+	}
 	if err := writeMetadata(r.log, metadata); err != nil {
 		return err
 	}

@@ -29,6 +29,10 @@ func (r *Replica) classifyOpenedLog(metadata *clusterpb.ReplicaMetadata) (proof 
 	if changes, err := r.config.LogOrigin.DetectChanges(); changes.IsCopied || err != nil {
 		r.logger.Warn("the log's files are a copy, or their origin cannot be read, so they may be old", "error", err)
 		opened.IsCopied = true
+		// The operator has accepted the original files, and not a backup of them.
+		if metadata.AcceptedRecovery.GetHasOriginRecord() {
+			metadata.AcceptedRecovery = nil
+		}
 	}
 	// A log deletes its former marker before it uses another.
 	if opened.IsSameMarker, err = r.config.SyncMarker.Supersede(string(metadata.SyncMarkerPath)); err != nil {
@@ -52,11 +56,18 @@ func (r *Replica) startSyncMarker(generation uint64) error {
 	if err != nil {
 		return err
 	}
-	// A full disk must not stop the node. With the earlier record, the next start at worst counts as one from a copy.
-	if err := r.config.LogOrigin.Write(); err != nil {
+	r.writeLogOrigin()
+	return nil
+}
+
+// writeLogOrigin makes the log's files count as the originals. A full disk must not stop the node: with the earlier record,
+// the next start at worst counts as one from a copy.
+func (r *Replica) writeLogOrigin() (isWritten bool) {
+	err := r.config.LogOrigin.Write()
+	if err != nil {
 		r.logger.Warn("cannot record the origin of the log's files", "error", err)
 	}
-	return nil
+	return err == nil
 }
 
 // markLogProven syncs the log, and makes every earlier copy of it old.
