@@ -19,10 +19,9 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/backup/location"
 	"github.com/porchester-graph/bulkmover/internal/backup/repository"
 	"github.com/porchester-graph/bulkmover/internal/recordfile"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
+	"github.com/porchester-graph/bulkmover/internal/storage/recordsort"
 )
-
-// batchBytes is the amount of records that Add collects before it passes them to a worker.
-const batchBytes = 512 << 10
 
 var errFinished = errors.New("the writer is finished or closed")
 
@@ -48,13 +47,9 @@ type Summary struct {
 type Writer struct {
 	ctx          context.Context
 	loader       *loader.Loader
+	input        *recordsort.Appender
 	output       *repository.Writer
 	atomicPrefix *messagepb.AtomicPrefix
-	// batch has the keys and values that no worker has yet, and fieldLengths their lengths, alternately.
-	batch        []byte
-	fieldLengths []int
-	// submittedCount is the number of records before batch.
-	submittedCount uint64
 	// failure is the result of every further call, unless it is nil.
 	failure error
 }
@@ -76,9 +71,10 @@ func NewWriter(ctx context.Context, outputLocation, partition string, options Op
 	if memoryBytes < loader.MinMemoryBytes {
 		return nil, fmt.Errorf("MemoryBytes is %d; it must be at least %d", memoryBytes, loader.MinMemoryBytes)
 	}
-	if w.loader, err = loader.New(ctx, cmp.Or(options.TemporaryDirectory, loader.GetDefaultTemporaryDirectory()), memoryBytes); err != nil {
+	if w.loader, err = loader.New(ctx, cmp.Or(options.TemporaryDirectory, durablefs.GetDefaultTemporaryDirectory()), memoryBytes); err != nil {
 		return nil, err
 	}
+	w.input = w.loader.NewAppender()
 	return w, nil
 }
 
@@ -89,27 +85,11 @@ func (w *Writer) Add(key, value []byte) error {
 		return w.failure
 	}
 	if err := recordfile.ValidateRecord(key, value); err != nil {
-		w.failure = fmt.Errorf("record %d: %w", w.submittedCount+uint64(len(w.fieldLengths)/2)+1, err)
+		w.failure = fmt.Errorf("record %d: %w", w.input.GetRecordCount()+1, err)
 		return w.failure
 	}
-	w.batch, w.fieldLengths = append(append(w.batch, key...), value...), append(w.fieldLengths, len(key), len(value))
-	if len(w.batch)+8*len(w.fieldLengths) >= batchBytes {
-		w.failure = w.submitBatch()
-	}
+	w.failure = w.input.Add(key, value)
 	return w.failure
-}
-
-func (w *Writer) submitBatch() error {
-	batch, lengths, sequence := w.batch, w.fieldLengths, w.submittedCount
-	w.batch, w.fieldLengths, w.submittedCount = make([]byte, 0, batchBytes), make([]int, 0, len(lengths)), sequence+uint64(len(lengths)/2)
-	return w.loader.AddRecords(sequence, len(batch)+8*len(lengths), func(add func(key, value []byte) error) error {
-		for ; len(lengths) > 0; batch, lengths = batch[lengths[0]+lengths[1]:], lengths[2:] {
-			if err := add(batch[:lengths[0]], batch[lengths[0]:][:lengths[1]]); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // Finish sorts the records and makes the backup visible and durable.
@@ -118,7 +98,7 @@ func (w *Writer) Finish() (Summary, error) {
 		return Summary{}, w.failure
 	}
 	w.failure = errFinished
-	if err := w.submitBatch(); err != nil {
+	if err := w.input.Flush(); err != nil {
 		return Summary{}, err
 	}
 	if err := w.loader.WriteChunks(w.ctx, w.output); err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/backup/location"
 	"github.com/porchester-graph/bulkmover/internal/backup/repository"
 	"github.com/porchester-graph/bulkmover/internal/recordfile"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 )
 
 const maxLoadMemoryBytes = 1 << 40
@@ -51,7 +52,7 @@ The sort needs temporary space of up to twice the size of the keys and values.`,
 	flags.restore = addRestoreFlags(cmd)
 	flags.atomicPrefix.addFlag(cmd)
 	cmd.Flags().StringVar(&flags.format, "format", "", "the `FORMAT` of every file: jsonl, csv or tsv (default: by its extension)")
-	cmd.Flags().StringVar(&flags.temporaryDirectory, "temporary-directory", loader.GetDefaultTemporaryDirectory(),
+	cmd.Flags().StringVar(&flags.temporaryDirectory, "temporary-directory", durablefs.GetDefaultTemporaryDirectory(),
 		"keep the sorted records in `DIRECTORY`")
 	cmd.Flags().Var(newSizeValue(&flags.memoryBytes), "memory", "use at most `SIZE` of memory; each 64 MiB lets one more core sort")
 	return cmd

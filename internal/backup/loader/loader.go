@@ -3,9 +3,7 @@ package loader
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"os"
 	"runtime"
 	"sync/atomic"
 
@@ -29,9 +27,6 @@ const (
 	rangesPerWorker = 4
 )
 
-// GetDefaultTemporaryDirectory avoids /tmp, which is in memory on many systems.
-func GetDefaultTemporaryDirectory() string { return cmp.Or(os.Getenv("TMPDIR"), "/var/tmp") }
-
 // Loader sorts records and writes them as chunks. Its owner must call Close.
 type Loader struct {
 	sorter      *recordsort.Sorter
@@ -50,10 +45,8 @@ func New(ctx context.Context, temporaryDirectory string, memoryBytes int) (*Load
 	return &Loader{sorter: sorter, bufferBytes: memoryBytes / 2}, nil
 }
 
-// AddRecords is recordsort.Sorter.Submit. The task's records must be valid.
-func (l *Loader) AddRecords(sequence uint64, inputBytes int, task recordsort.Task) error {
-	return l.sorter.Submit(sequence, inputBytes, task)
-}
+// NewAppender returns the input of a caller that does not use AddFiles. Its records must be valid.
+func (l *Loader) NewAppender() *recordsort.Appender { return l.sorter.NewAppender() }
 
 // Close frees the temporary files.
 func (l *Loader) Close() error { return l.sorter.Close() }

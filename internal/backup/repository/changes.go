@@ -1,54 +1,62 @@
 package repository
 
 import (
+	"bufio"
 	"bytes"
-	"errors"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
 	"os"
-
-	"github.com/cockroachdb/pebble/v2"
+	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/storage/recordsort"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
-// A value of a changeSet is one of these bytes, and then the record's value.
-const deletionTag, recordTag = 0, 1
+// A chain of backups can have thousands of change batches, and each has keys in every chunk. They are therefore sorted into
+// one unlinked file, which has the latest change to each key: the lengths of the key and of the tagged value as
+// little-endian uint32, and then both. A tagged value is deletionTag, or recordTag and the record's value.
+const (
+	deletionTag, recordTag = 0, 1
+	changeHeaderBytes      = 8
+	changeSortBytes        = 64 << 20
+	changeBufferBytes      = 256 << 10
+)
 
-// changeSet holds the latest change to each key, sorted, in a temporary database. A chain of backups can have
-// thousands of change batches, and each has keys in every chunk.
-type changeSet struct {
+// changeSorter collects change batches. Its owner must close sorter.
+type changeSorter struct {
 	directory string
-	database  *pebble.DB
+	sorter    *recordsort.Sorter
+	input     *recordsort.Appender
 }
 
-// silentLogger omits Pebble's reports of its normal work.
-type silentLogger struct{ pebble.Logger }
-
-func (silentLogger) Infof(string, ...any) {}
-
-func newChangeSet() (*changeSet, error) {
-	directory, err := os.MkdirTemp("", "bulkmover-changes-")
-	if err != nil {
-		return nil, err
+func newChangeSorter(ctx context.Context) (*changeSorter, error) {
+	c := &changeSorter{directory: durablefs.GetDefaultTemporaryDirectory()}
+	var err error
+	if c.sorter, err = recordsort.New(ctx, recordsort.Options{Directory: c.directory, MemoryBytes: changeSortBytes}); err != nil {
+		return nil, c.describeError(err)
 	}
-	database, err := pebble.Open(directory, &pebble.Options{
-		DisableWAL: true, MemTableSize: 64 << 20, FormatMajorVersion: pebble.FormatNewest, Logger: silentLogger{pebble.DefaultLogger},
-	})
-	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(directory))
-	}
-	return &changeSet{directory, database}, nil
+	c.input = c.sorter.NewAppender()
+	return c, nil
 }
 
-func (c *changeSet) close() error { return errors.Join(c.database.Close(), os.RemoveAll(c.directory)) }
+func (c *changeSorter) describeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("sort the backup's changes in %s ($TMPDIR selects another directory): %w", c.directory, err)
+}
 
 // addBatch applies the changes in content to the keys in coverage.
-func (c *changeSet) addBatch(name string, content *move.Buffer, coverage keyrange.Set) error {
-	batch := c.database.NewBatch()
-	defer batch.Close()
+func (c *changeSorter) addBatch(name string, content *move.Buffer, coverage keyrange.Set) error {
 	var tagged []byte
+	var sortError error
 	err := partition.ScanExternalTable(content, content.Size(), func(key, value []byte, isDeleted bool) error {
 		if !keyrange.ContainsKey(coverage, key) {
 			return nil
@@ -56,64 +64,91 @@ func (c *changeSet) addBatch(name string, content *move.Buffer, coverage keyrang
 		if tagged = append(append(tagged[:0], recordTag), value...); isDeleted {
 			tagged[0] = deletionTag
 		}
-		return batch.Set(key, tagged, nil)
+		sortError = c.input.Add(key, tagged)
+		return sortError
 	})
-	if err != nil {
+	if err != nil && sortError == nil {
 		return newDamageError("file %s: %w", name, err)
 	}
-	return batch.Commit(pebble.NoSync)
+	return c.describeError(sortError)
 }
 
-func (c *changeSet) newIterator(keyRange *clusterpb.KeyRange) (*pebble.Iterator, error) {
-	options := &pebble.IterOptions{}
-	if len(keyRange.Start) > 0 {
-		options.LowerBound = keyRange.Start
+// writeFile returns the file of sorted changes, which the caller must close even after an error. It also returns chunks,
+// which cover every key in order, divided so that each part has about maxChangeBytesPerChunk of changes at most.
+func (c *changeSorter) writeFile(ctx context.Context, chunks []part) (file *os.File, parts []part, err error) {
+	if err = cmp.Or(c.input.Flush(), c.sorter.Finish()); err == nil {
+		file, err = durablefs.CreateUnlinkedFile(c.directory)
 	}
-	if len(keyRange.End) > 0 {
-		options.UpperBound = keyRange.End
-	}
-	return c.database.NewIter(options)
-}
-
-// divideRange returns contiguous parts of keyRange with about maxBytes of changes each, or nil if it has no change.
-func (c *changeSet) divideRange(keyRange *clusterpb.KeyRange, maxBytes int) (parts []*clusterpb.KeyRange, _ error) {
-	iterator, err := c.newIterator(keyRange)
 	if err != nil {
-		return nil, err
+		return nil, nil, c.describeError(err)
 	}
-	start, partBytes := keyRange.Start, 0
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		if partBytes >= maxBytes {
-			end := bytes.Clone(iterator.Key())
-			parts, start, partBytes = append(parts, &clusterpb.KeyRange{Start: start, End: end}), end, 0
+	output, offset := bufio.NewWriterSize(file, changeBufferBytes), int64(0)
+	err = c.sorter.GetRanges(1, 1)[0].VisitRecords(ctx, func(key, tagged []byte) error {
+		for len(parts) == 0 || !keyrange.ContainsKey(keyrange.Set{parts[len(parts)-1].keyRange}, key) {
+			parts, chunks = append(parts, part{keyRange: chunks[0].keyRange, base: chunks[0].base, changeOffset: offset}), chunks[1:]
 		}
-		partBytes += len(iterator.Key()) + len(iterator.Value())
-	}
-	if partBytes > 0 {
-		parts = append(parts, &clusterpb.KeyRange{Start: start, End: keyRange.End})
-	}
-	return parts, iterator.Close()
+		if last := &parts[len(parts)-1]; last.changeBytes >= maxChangeBytesPerChunk {
+			upper := &clusterpb.KeyRange{Start: bytes.Clone(key), End: last.keyRange.End}
+			last.keyRange = &clusterpb.KeyRange{Start: last.keyRange.Start, End: upper.Start}
+			parts = append(parts, part{keyRange: upper, base: last.base, changeOffset: offset})
+		}
+		changeBytes := int64(changeHeaderBytes + len(key) + len(tagged))
+		parts[len(parts)-1].changeBytes += changeBytes
+		offset += changeBytes
+		header := binary.LittleEndian.AppendUint32(output.AvailableBuffer(), uint32(len(key)))
+		_, _ = output.Write(append(binary.LittleEndian.AppendUint32(header, uint32(len(tagged))), key...)) // The next write repeats an error.
+		_, err := output.Write(tagged)
+		return err
+	})
+	return file, append(parts, chunks...), c.describeError(cmp.Or(err, output.Flush()))
 }
 
-// mergeRecords visits the records of keyRange that result from those of scanBase and the changes, in key order.
-func (c *changeSet) mergeRecords(keyRange *clusterpb.KeyRange, scanBase func(recordVisitor) error, visit recordVisitor) error {
-	changes, err := c.newIterator(keyRange)
+// changeCursor reads a section of the file of sorted changes.
+type changeCursor struct {
+	input          *bufio.Reader
+	remainingBytes int64
+	// key is empty at the end of the section.
+	key, tagged, buffer []byte
+}
+
+func (c *changeCursor) readNextChange() error {
+	if c.key = nil; c.remainingBytes == 0 {
+		return nil
+	}
+	header, err := c.input.Peek(changeHeaderBytes)
 	if err != nil {
 		return err
 	}
+	keyEnd := changeHeaderBytes + int64(binary.LittleEndian.Uint32(header))
+	end := keyEnd + int64(binary.LittleEndian.Uint32(header[4:]))
+	if c.remainingBytes -= end; c.remainingBytes < 0 || end == keyEnd {
+		return fmt.Errorf("the temporary file of sorted changes is damaged: a change has %d bytes", end)
+	}
+	c.buffer = slices.Grow(c.buffer[:0], int(end))[:end]
+	c.key, c.tagged = c.buffer[changeHeaderBytes:keyEnd], c.buffer[keyEnd:]
+	_, err = io.ReadFull(c.input, c.buffer)
+	return err
+}
+
+// mergeRecords visits the records that result from those of scanBase and the changes in section, in key order.
+func mergeRecords(section *io.SectionReader, scanBase func(recordVisitor) error, visit recordVisitor) error {
+	changes := &changeCursor{input: bufio.NewReaderSize(section, changeBufferBytes), remainingBytes: section.Size()}
 	// visitChanges visits the changes through lastKey, or all if that is nil.
 	visitChanges := func(lastKey []byte) (isReplaced bool, err error) {
-		for ; err == nil && changes.Valid() && (lastKey == nil || bytes.Compare(changes.Key(), lastKey) <= 0); changes.Next() {
-			var tagged []byte
-			if tagged, err = changes.ValueAndErr(); err == nil && tagged[0] == recordTag {
-				err = visit(changes.Key(), tagged[1:])
+		for err == nil && len(changes.key) > 0 && (lastKey == nil || bytes.Compare(changes.key, lastKey) <= 0) {
+			if isReplaced = bytes.Equal(changes.key, lastKey); changes.tagged[0] == recordTag {
+				err = visit(changes.key, changes.tagged[1:])
 			}
-			isReplaced = bytes.Equal(changes.Key(), lastKey)
+			if err == nil {
+				err = changes.readNextChange()
+			}
 		}
 		return isReplaced, err
 	}
-	changes.First()
-	err = scanBase(func(key, value []byte) error {
+	if err := changes.readNextChange(); err != nil {
+		return err
+	}
+	err := scanBase(func(key, value []byte) error {
 		if isReplaced, err := visitChanges(key); isReplaced || err != nil {
 			return err
 		}
@@ -122,5 +157,5 @@ func (c *changeSet) mergeRecords(keyRange *clusterpb.KeyRange, scanBase func(rec
 	if err == nil {
 		_, err = visitChanges(nil)
 	}
-	return errors.Join(err, changes.Close())
+	return err
 }

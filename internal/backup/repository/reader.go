@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
+	"os"
 	"runtime"
 	"slices"
 	"sort"
@@ -38,81 +40,78 @@ type Reader struct {
 	manifest *Manifest
 	// parts is in key order, and covers every key once.
 	parts []part
-	// changes is nil if the backup has no change batch.
-	changes *changeSet
+	// sortedChanges is nil if the backup has no change batch.
+	sortedChanges *os.File
 }
 
 // part is all or some of the range of the chunk base.
 type part struct {
-	keyRange   *clusterpb.KeyRange
-	base       *clusterpb.BackupFile
-	hasChanges bool
+	keyRange *clusterpb.KeyRange
+	base     *clusterpb.BackupFile
+	// changeOffset and changeBytes are the section of sortedChanges with the keys of keyRange.
+	changeOffset, changeBytes int64
 }
 
-// OpenReader checks that every file of manifest exists with its size, and reads the change batches into a temporary
-// directory. manifest must be from ReadManifest or Finish. The caller must close the reader.
+// OpenReader checks that every file of manifest exists with its size, and sorts the change batches into an unlinked
+// temporary file. manifest must be from ReadManifest or Finish. The caller must close the reader.
 func OpenReader(ctx context.Context, source location.Location, manifest *Manifest) (*Reader, error) {
 	sizes, err := listFileSizes(ctx, source, manifest.Partition)
 	if err == nil {
 		err = sizes.checkFiles(manifest.Partition, manifest.Ranges...)
 	}
+	if err != nil {
+		return nil, err
+	}
 	reader := &Reader{source: source, manifest: manifest}
 	for _, backedUp := range manifest.Ranges {
-		if err == nil {
-			err = reader.addRange(ctx, backedUp)
+		for _, file := range backedUp.Files {
+			if file.ChunkRange != nil {
+				reader.parts = append(reader.parts, part{keyRange: file.ChunkRange, base: file})
+			}
 		}
 	}
-	if err != nil {
-		return nil, errors.Join(err, reader.Close())
-	}
 	sortByStart(reader.parts, func(p part) *clusterpb.KeyRange { return p.keyRange })
+	if _, changeBytes := SumFileBytes(manifest.Ranges...); changeBytes > 0 {
+		if err := reader.sortChanges(ctx); err != nil {
+			return nil, errors.Join(err, reader.Close())
+		}
+	}
 	return reader, nil
 }
 
-func (r *Reader) addRange(ctx context.Context, backedUp *clusterpb.BackupRange) (err error) {
-	var coverage keyrange.Set
-	for _, file := range backedUp.Files {
-		if file.ChunkRange != nil {
-			coverage = keyrange.Add(coverage, file.ChunkRange)
-		} else if err := r.addChanges(ctx, file, coverage); err != nil {
-			return err
-		}
-	}
-	for _, file := range backedUp.Files {
-		var changedRanges []*clusterpb.KeyRange
-		if file.ChunkRange != nil && r.changes != nil {
-			if changedRanges, err = r.changes.divideRange(file.ChunkRange, maxChangeBytesPerChunk); err != nil {
-				return err
-			}
-		}
-		for _, changed := range changedRanges {
-			r.parts = append(r.parts, part{changed, file, true})
-		}
-		if file.ChunkRange != nil && changedRanges == nil {
-			r.parts = append(r.parts, part{file.ChunkRange, file, false})
-		}
-	}
-	return nil
-}
-
-func (r *Reader) addChanges(ctx context.Context, file *clusterpb.BackupFile, coverage keyrange.Set) error {
-	content, err := r.readFile(ctx, file)
-	defer content.Release()
-	if err == nil && r.changes == nil {
-		r.changes, err = newChangeSet()
-	}
+// sortChanges sets sortedChanges, and divides the parts that have many.
+func (r *Reader) sortChanges(ctx context.Context) error {
+	changes, err := newChangeSorter(ctx)
 	if err != nil {
 		return err
 	}
-	return r.changes.addBatch(formatFileName(r.manifest.Partition, file), content, coverage)
+	defer changes.sorter.Close()
+	for _, backedUp := range r.manifest.Ranges {
+		var coverage keyrange.Set
+		for _, file := range backedUp.Files {
+			if file.ChunkRange != nil {
+				coverage = keyrange.Add(coverage, file.ChunkRange)
+				continue
+			}
+			content, err := r.readFile(ctx, file)
+			if err == nil {
+				err = changes.addBatch(formatFileName(r.manifest.Partition, file), content, coverage)
+			}
+			if content.Release(); err != nil {
+				return err
+			}
+		}
+	}
+	r.sortedChanges, r.parts, err = changes.writeFile(ctx, r.parts)
+	return err
 }
 
-// Close removes the temporary directory. No other call may be in progress.
+// Close frees the temporary file. No other call may be in progress.
 func (r *Reader) Close() error {
-	if r.changes == nil {
+	if r.sortedChanges == nil {
 		return nil
 	}
-	return r.changes.close()
+	return r.sortedChanges.Close()
 }
 
 // readFile returns content that matches the file's checksum, or nil if there is no file.
@@ -159,7 +158,7 @@ func (r *Reader) SplitRange(keyRange *clusterpb.KeyRange, maxCount int) (ranges 
 func (r *Reader) ReadChunk(ctx context.Context, keyRange *clusterpb.KeyRange) (*clusterpb.Chunk, *move.Buffer, error) {
 	source := r.listPartsFrom(keyRange.GetStart())[0]
 	source.keyRange = keyrange.Intersect(source.keyRange, keyRange)
-	if !source.hasChanges && keyrange.Contains(keyrange.Set{source.keyRange}, source.base.ChunkRange) {
+	if source.changeBytes == 0 && keyrange.Contains(keyrange.Set{source.keyRange}, source.base.ChunkRange) {
 		content, err := r.readFile(ctx, source.base)
 		return &clusterpb.Chunk{Range: source.keyRange, File: source.base.File, Summary: proto.CloneOf(source.base.Summary)}, content, err
 	}
@@ -178,14 +177,18 @@ func (r *Reader) scanPart(ctx context.Context, source part, visit recordVisitor)
 	}
 	defer content.Release()
 	bounds := keyrange.Set{source.keyRange}
+	visitInBounds := func(key, value []byte) error {
+		if !keyrange.ContainsKey(bounds, key) {
+			return nil
+		}
+		return visit(key, value)
+	}
 	scanBase := func(visit recordVisitor) (visitError error) {
 		if content == nil {
 			return nil
 		}
 		err := partition.ScanExternalChunk(content, content.Size(), source.base.ChunkRange, func(key, value []byte) error {
-			if keyrange.ContainsKey(bounds, key) {
-				visitError = visit(key, value)
-			}
+			visitError = visit(key, value)
 			return visitError
 		})
 		if err != nil && visitError == nil {
@@ -193,10 +196,10 @@ func (r *Reader) scanPart(ctx context.Context, source part, visit recordVisitor)
 		}
 		return visitError
 	}
-	if source.hasChanges {
-		return r.changes.mergeRecords(source.keyRange, scanBase, visit)
+	if source.changeBytes > 0 {
+		return mergeRecords(io.NewSectionReader(r.sortedChanges, source.changeOffset, source.changeBytes), scanBase, visitInBounds)
 	}
-	return scanBase(visit)
+	return scanBase(visitInBounds)
 }
 
 // Verify reads every file, and compares the digest of each range with its records. onProgress gets the logical bytes so

@@ -2,10 +2,13 @@ package repository
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -141,5 +144,27 @@ func TestChunkWithManyChangesIsDivided(t *testing.T) {
 	}
 	if records, err := readRecords(t, target, manifest, ""); err != nil || !maps.Equal(records, source.records) {
 		t.Errorf("the backup has %d records that differ from the %d written ones: %v", len(records), len(source.records), err)
+	}
+}
+
+// A process that is killed cannot delete a file that has a name.
+func TestOpenReaderHasNoNamedTemporaryFile(t *testing.T) {
+	source, target, temporaryDirectory := newSourceStore(t), location.OpenTemporaryDirectory(t.TempDir()), t.TempDir()
+	run, backedUp := NewRun(target, testPartition, ""), &clusterpb.BackupRange{Bounds: &clusterpb.KeyRange{}}
+	source.exportFile(run, backedUp, backedUp.Bounds)
+	source.writeRecord(formatKey(1), "in a change batch", false)
+	manifest := source.finishBackup(run, backedUp)
+	t.Setenv("TMPDIR", temporaryDirectory)
+	reader, err := OpenReader(t.Context(), target, manifest)
+	requireNoError(t, err)
+	defer reader.Close()
+	if files, err := os.ReadDir(temporaryDirectory); err != nil || len(files) > 0 {
+		t.Errorf("$TMPDIR has the files %v, expected none: %v", files, err)
+	}
+
+	t.Setenv("TMPDIR", filepath.Join(temporaryDirectory, "absent"))
+	_, err = OpenReader(t.Context(), target, manifest)
+	if requireErrorText(t, err, "$TMPDIR"); errors.Is(err, ErrDamaged) {
+		t.Errorf("the error of an unusable $TMPDIR blames the backup: %v", err)
 	}
 }

@@ -1,9 +1,13 @@
 package durablefs
 
 import (
+	"cmp"
 	"errors"
 	"os"
 )
+
+// GetDefaultTemporaryDirectory avoids /tmp, which is in memory on many systems.
+func GetDefaultTemporaryDirectory() string { return cmp.Or(os.Getenv("TMPDIR"), "/var/tmp") }
 
 // CreateUnlinkedFile returns an empty file that has no name in directory, so that its space is freed however the
 // process ends.
