@@ -12,19 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
-	"github.com/porchester-graph/bulkmover/move/filesystem"
 )
 
 const copyBlockBytes = 256 << 10
 
 // directory keeps each object in a file. An interrupted PutObject can leave an object whose name ends with ".partial".
-type directory struct {
-	path      string
-	isDurable bool
-}
-
-// OpenTemporaryDirectory returns a location whose objects need not survive a restart of the machine.
-func OpenTemporaryDirectory(path string) Location { return &directory{path: path} }
+type directory struct{ path string }
 
 func (d *directory) String() string { return d.path }
 
@@ -42,7 +35,7 @@ func (d *directory) PutObject(ctx context.Context, name string, content io.Reade
 	if err != nil {
 		return err
 	}
-	if err = copyBlocks(ctx, file, io.NewSectionReader(content, 0, sizeBytes)); err == nil && d.isDurable {
+	if err = copyBlocks(ctx, file, io.NewSectionReader(content, 0, sizeBytes)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -52,16 +45,10 @@ func (d *directory) PutObject(ctx context.Context, name string, content io.Reade
 		_ = os.Remove(partialPath)
 		return err
 	}
-	return d.syncParent(path)
+	return durablefs.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 func (d *directory) createFile(path string) (vfs.File, error) {
-	if !d.isDurable {
-		if err := os.MkdirAll(filepath.Dir(path), filesystem.PrivateDirectoryMode); err != nil {
-			return nil, err
-		}
-		return vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
-	}
 	if err := durablefs.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -71,13 +58,6 @@ func (d *directory) createFile(path string) (vfs.File, error) {
 	}
 	// The sync of a whole file would stall the log of a node on the same disk.
 	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: copyBlockBytes}), nil
-}
-
-func (d *directory) syncParent(path string) error {
-	if !d.isDurable {
-		return nil
-	}
-	return durablefs.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 func copyBlocks(ctx context.Context, output io.Writer, input io.Reader) error {
@@ -123,7 +103,7 @@ func (d *directory) DeleteObject(_ context.Context, name string) error {
 	path := d.getPath(name)
 	err := os.Remove(path)
 	if err == nil {
-		err = d.syncParent(path)
+		err = durablefs.SyncDirectory(vfs.Default, filepath.Dir(path))
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

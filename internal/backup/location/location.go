@@ -43,7 +43,7 @@ func Open(text string) (Location, error) {
 	case text == "":
 		return nil, errors.New("the location is empty; expected a directory or s3://BUCKET/PREFIX")
 	case !hasScheme:
-		return &directory{path: text, isDurable: true}, nil
+		return &directory{path: text}, nil
 	case scheme == "s3":
 		return openBucket(path)
 	}

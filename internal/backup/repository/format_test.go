@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/backup/location"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 )
 
@@ -23,7 +22,7 @@ var writesFixture = flag.Bool("write-fixture", false, "write the fixture, which 
 func writeFixture(t *testing.T) {
 	requireNoError(t, os.MkdirAll("testdata", 0o755))
 	requireNoError(t, os.Mkdir(fixtureDirectory, 0o755))
-	source, run := newSourceStore(t), NewRun(location.OpenTemporaryDirectory(fixtureDirectory), testPartition, "fixture")
+	source, run := newSourceStore(t), NewRun(openDirectory(t, fixtureDirectory), testPartition, "fixture")
 	backedUp := &clusterpb.BackupRange{Bounds: &clusterpb.KeyRange{}}
 	for key, value := range newRecords(100) {
 		source.writeRecord(key, value, false)
@@ -41,7 +40,7 @@ func TestReleasedFormatIsRead(t *testing.T) {
 	if *writesFixture {
 		writeFixture(t)
 	}
-	source := location.OpenTemporaryDirectory(fixtureDirectory)
+	source := openDirectory(t, fixtureDirectory)
 	manifest, err := FindBackup(t.Context(), source, Selection{Partition: testPartition})
 	requireNoError(t, err)
 	expected := newRecords(100)
@@ -82,7 +81,7 @@ func FuzzManifest(f *testing.F) {
 				t.Fatalf("{%v} is decoded as {%v}: %v", manifest, decoded, err)
 			}
 			// The reader relies on the checks: it may fail, but not panic.
-			_, _ = readRecords(t, location.OpenTemporaryDirectory(fixtureDirectory), manifest, "")
+			_, _ = readRecords(t, openDirectory(t, fixtureDirectory), manifest, "")
 		}
 	})
 }

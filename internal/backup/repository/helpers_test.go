@@ -30,6 +30,12 @@ func requireErrorText(t testing.TB, err error, expectedText string) {
 	}
 }
 
+func openDirectory(t testing.TB, path string) location.Location {
+	opened, err := location.Open(path)
+	requireNoError(t, err)
+	return opened
+}
+
 func formatKey(index int) string { return fmt.Sprintf("key%05d", index) }
 
 func newKeyRange(start, end string) *clusterpb.KeyRange {

@@ -128,7 +128,7 @@ func runPruner(target location.Location) error {
 // TestConcurrentWritersAndPrunersKeepEveryListedBackup interleaves the calls of processes of two clusters, some of which crash.
 func TestConcurrentWritersAndPrunersKeepEveryListedBackup(t *testing.T) {
 	for seed := range uint64(150) {
-		random, target := rand.New(rand.NewPCG(seed, 0)), location.OpenTemporaryDirectory(t.TempDir())
+		random, target := rand.New(rand.NewPCG(seed, 0)), openDirectory(t, t.TempDir())
 		requireNoError(t, errors.Join(newWriterProcess(t, "a", true)(target), newWriterProcess(t, "b", true)(target)))
 		var processes []*steppedLocation
 		for _, run := range []func(location.Location) error{
@@ -153,7 +153,7 @@ func TestConcurrentWritersAndPrunersKeepEveryListedBackup(t *testing.T) {
 func TestBaseOfRunningBackupIsPrunedAtEveryStep(t *testing.T) {
 	for writerCallCount, hasWriterEnded := 0, false; !hasWriterEnded; writerCallCount++ {
 		for prunerCallCount, hasPrunerEnded := 0, false; !hasPrunerEnded; prunerCallCount++ {
-			target := location.OpenTemporaryDirectory(t.TempDir())
+			target := openDirectory(t, t.TempDir())
 			requireNoError(t, newWriterProcess(t, "", true)(target))
 			writer := startProcess(t, target, math.MaxInt, newWriterProcess(t, "", false))
 			writer.runCalls(writerCallCount)
@@ -172,7 +172,7 @@ func TestBaseOfRunningBackupIsPrunedAtEveryStep(t *testing.T) {
 
 func TestPruneDeletesOnlyWhatHasExpired(t *testing.T) {
 	directory := t.TempDir()
-	target := location.OpenTemporaryDirectory(directory)
+	target := openDirectory(t, directory)
 	countObjects := func(pattern string, age time.Duration) int {
 		paths, err := filepath.Glob(filepath.Join(directory, pattern))
 		requireNoError(t, err)
@@ -217,7 +217,7 @@ func TestPruneDeletesOnlyWhatHasExpired(t *testing.T) {
 }
 
 func TestBackupsOfTwoClustersNeedSelection(t *testing.T) {
-	target := location.OpenTemporaryDirectory(t.TempDir())
+	target := openDirectory(t, t.TempDir())
 	first, err := addBackup(t, target, "a", false)
 	requireNoError(t, err)
 	second, err := addBackup(t, target, "b", false)
@@ -232,7 +232,7 @@ func TestBackupsOfTwoClustersNeedSelection(t *testing.T) {
 }
 
 func TestBackupIsNewestAlthoughItsClockIsBehind(t *testing.T) {
-	target := location.OpenTemporaryDirectory(t.TempDir())
+	target := openDirectory(t, t.TempDir())
 	writer := NewWriter(target, testPartition)
 	writer.run.header.Id = newID(time.Now().Add(time.Hour))
 	_, err := writer.Finish(t.Context(), nil)

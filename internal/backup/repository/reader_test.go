@@ -14,7 +14,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/backup/location"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -94,7 +93,7 @@ func (s *sourceStore) finishBackup(run *Run, backedUp *clusterpb.BackupRange) *M
 func TestReaderMergesChangesInRecordedOrder(t *testing.T) {
 	const keyCount, chunkCount = 40, 5
 	for seed := range uint64(30) {
-		random, source, target := rand.New(rand.NewPCG(seed, 0)), newSourceStore(t), location.OpenTemporaryDirectory(t.TempDir())
+		random, source, target := rand.New(rand.NewPCG(seed, 0)), newSourceStore(t), openDirectory(t, t.TempDir())
 		run, backedUp := NewRun(target, testPartition, ""), &clusterpb.BackupRange{Bounds: &clusterpb.KeyRange{}}
 		writeRandomRecords := func() {
 			for range random.IntN(keyCount) {
@@ -128,7 +127,7 @@ func TestReaderMergesChangesInRecordedOrder(t *testing.T) {
 }
 
 func TestChunkWithManyChangesIsDivided(t *testing.T) {
-	source, target := newSourceStore(t), location.OpenTemporaryDirectory(t.TempDir())
+	source, target := newSourceStore(t), openDirectory(t, t.TempDir())
 	run, backedUp := NewRun(target, testPartition, ""), &clusterpb.BackupRange{Bounds: &clusterpb.KeyRange{}}
 	source.writeRecord(formatKey(3), "in the chunk", false)
 	source.exportFile(run, backedUp, backedUp.Bounds)
@@ -149,7 +148,7 @@ func TestChunkWithManyChangesIsDivided(t *testing.T) {
 
 // A process that is killed cannot delete a file that has a name.
 func TestOpenReaderHasNoNamedTemporaryFile(t *testing.T) {
-	source, target, temporaryDirectory := newSourceStore(t), location.OpenTemporaryDirectory(t.TempDir()), t.TempDir()
+	source, target, temporaryDirectory := newSourceStore(t), openDirectory(t, t.TempDir()), t.TempDir()
 	run, backedUp := NewRun(target, testPartition, ""), &clusterpb.BackupRange{Bounds: &clusterpb.KeyRange{}}
 	source.exportFile(run, backedUp, backedUp.Bounds)
 	source.writeRecord(formatKey(1), "in a change batch", false)

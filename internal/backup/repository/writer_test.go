@@ -9,12 +9,10 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
-
-	"github.com/porchester-graph/bulkmover/internal/backup/location"
 )
 
 func TestWrittenChunksAreReadBack(t *testing.T) {
-	target := location.OpenTemporaryDirectory(t.TempDir())
+	target := openDirectory(t, t.TempDir())
 	manifest := writeBackup(t, target)
 	records, err := readLatestBackup(t, target)
 	if requireNoError(t, err); !maps.Equal(records, newRecords(300)) {
@@ -27,7 +25,7 @@ func TestWrittenChunksAreReadBack(t *testing.T) {
 }
 
 func TestWriterWithoutChunksMakesEmptyBackup(t *testing.T) {
-	target := location.OpenTemporaryDirectory(t.TempDir())
+	target := openDirectory(t, t.TempDir())
 	_, err := NewWriter(target, testPartition).Finish(t.Context(), nil)
 	requireNoError(t, err)
 	records, err := readLatestBackup(t, target)
@@ -37,7 +35,7 @@ func TestWriterWithoutChunksMakesEmptyBackup(t *testing.T) {
 }
 
 func TestWriterRefusesOverlappingChunks(t *testing.T) {
-	writer := NewWriter(location.OpenTemporaryDirectory(t.TempDir()), testPartition)
+	writer := NewWriter(openDirectory(t, t.TempDir()), testPartition)
 	for _, firstIndex := range []int{0, 5} {
 		chunk, content := buildChunk(t, newRecords(20), newKeyRange(formatKey(firstIndex), formatKey(firstIndex+10)))
 		requireNoError(t, writer.AddChunk(t.Context(), chunk, content))
@@ -84,7 +82,7 @@ func TestDamagedBackupIsRefusedWithItsCause(t *testing.T) {
 		{manifestPattern, "its manifest has 300 keys", editManifest(func(m *Manifest) { m.Ranges[0].Summary.DigestLow++ })},
 	} {
 		directory := t.TempDir()
-		target := location.OpenTemporaryDirectory(directory)
+		target := openDirectory(t, directory)
 		writeBackup(t, target)
 		paths, err := filepath.Glob(filepath.Join(directory, test.pattern))
 		requireNoError(t, err)

@@ -29,7 +29,9 @@ func (c *testCluster) newBackupTarget() *backupTarget {
 	backups, err := backup.NewCluster(c.newContext(), c.client, "")
 	c.requireNoError(err)
 	c.t.Cleanup(backups.Close)
-	return &backupTarget{Location: location.OpenTemporaryDirectory(c.t.TempDir()), cluster: c, backups: backups}
+	directory, err := location.Open(c.t.TempDir())
+	c.requireNoError(err)
+	return &backupTarget{Location: directory, cluster: c, backups: backups}
 }
 
 func (b *backupTarget) setFileHook(onFile func(ctx context.Context, accessCount int64) error) {
