@@ -93,13 +93,17 @@ func (f *loadFlags) listFiles(in *invocation) (files []loader.File, totalBytes i
 			if slices.Contains(paths[:index], path) {
 				return nil, 0, newUsageError("standard input is named twice")
 			}
-			file.Name, file.Open, isSizeKnown = "standard input", in.openCancelableStandardInput, false
+			file.Name, file.IsPipe = "standard input", true
+			file.Open = func() (io.ReadCloser, error) { return io.NopCloser(in.stdin), nil }
 		} else if info, err := os.Stat(path); err != nil {
 			return nil, 0, err
 		} else if info.IsDir() {
 			return nil, 0, newUsageError("%q is a directory; name the files in it", path)
 		} else {
-			totalBytes, isSizeKnown = totalBytes+info.Size(), isSizeKnown && info.Mode().IsRegular()
+			totalBytes, file.IsPipe = totalBytes+info.Size(), !info.Mode().IsRegular()
+		}
+		if file.IsPipe {
+			file.Open, isSizeKnown = newCancelableOpen(in.ctx, file.Open), false
 		}
 		if f.format != "" {
 			if file.Format, err = recordfile.ParseFormat(f.format); err != nil {
@@ -118,15 +122,21 @@ func (f *loadFlags) listFiles(in *invocation) (files []loader.File, totalBytes i
 	return files, totalBytes, nil
 }
 
-// openCancelableStandardInput returns a reader that, unlike a read of a pipe, ends with in.ctx.
-func (in *invocation) openCancelableStandardInput() (io.ReadCloser, error) {
-	reader, writer := io.Pipe()
-	context.AfterFunc(in.ctx, func() { writer.CloseWithError(context.Cause(in.ctx)) })
-	go func() {
-		_, err := io.Copy(writer, in.stdin)
-		writer.CloseWithError(err)
-	}()
-	return reader, nil
+// newCancelableOpen returns open with a reader that, unlike the opening or a read of a pipe, ends with ctx.
+func newCancelableOpen(ctx context.Context, open func() (io.ReadCloser, error)) func() (io.ReadCloser, error) {
+	return func() (io.ReadCloser, error) {
+		reader, writer := io.Pipe()
+		context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })
+		go func() {
+			input, err := open()
+			if err == nil {
+				defer input.Close()
+				_, err = io.Copy(writer, input)
+			}
+			writer.CloseWithError(err)
+		}()
+		return reader, nil
+	}
 }
 
 // checkLoadTarget finds what the restore would refuse, before a sort that can take hours.

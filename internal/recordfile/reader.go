@@ -63,6 +63,27 @@ type Reader struct {
 	header *delimitedHeader
 	// lineCount is the number of lines before the next block.
 	lineCount int
+	meter     blockMeter
+}
+
+// longBlockBytes is the text after which a block is long. One record can take over ten times as much.
+const longBlockBytes = 8 << 20
+
+// blockMeter counts the text that has been read for the present block.
+type blockMeter struct {
+	input       io.Reader
+	blockBytes  int
+	onLongBlock func()
+}
+
+func (m *blockMeter) Read(output []byte) (int, error) {
+	if m.blockBytes >= longBlockBytes && m.onLongBlock != nil {
+		m.onLongBlock()
+		m.onLongBlock = nil
+	}
+	byteCount, err := m.input.Read(output)
+	m.blockBytes += byteCount
+	return byteCount, err
 }
 
 // NewReader reads the header of input, if format has one.
@@ -76,7 +97,8 @@ func NewReader(input io.Reader, format Format) (*Reader, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	r := &Reader{input: bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), 16<<10)}
+	r := &Reader{meter: blockMeter{input: transform.NewReader(input, unicode.BOMOverride(transform.Nop))}}
+	r.input = bufio.NewReaderSize(&r.meter, 16<<10)
 	if format != JSONLines {
 		if err := r.readHeader(); err != nil {
 			return nil, newLineError(r.lineCount, err)
@@ -93,7 +115,9 @@ type Block struct {
 }
 
 // ReadBlock returns the next block, with io.EOF if it is the last. With any other error, it returns the records before it.
-func (r *Reader) ReadBlock() (Block, error) {
+// onLongBlock, unless it is nil, is called once before a block grows beyond a few MiB, and can wait for memory.
+func (r *Reader) ReadBlock(onLongBlock func()) (Block, error) {
+	r.meter.blockBytes, r.meter.onLongBlock = 0, onLongBlock
 	data, err := ReadLines(r.input)
 	if r.header != nil && (err == nil || errors.Is(err, io.EOF)) {
 		data, err = r.header.appendRestOfQuotedField(data, r.input, err)

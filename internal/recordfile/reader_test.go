@@ -22,7 +22,7 @@ func readFields(content string, format Format) ([]string, error) {
 	var fields []string
 	for err == nil {
 		var block Block
-		block, err = reader.ReadBlock()
+		block, err = reader.ReadBlock(nil)
 		if visitError := block.VisitRecords(func(key, value []byte) error {
 			fields = append(fields, string(key), string(value))
 			return nil
@@ -153,7 +153,7 @@ func BenchmarkVisitRecords(b *testing.B) {
 		b.Run(string(format), func(b *testing.B) {
 			b.SetBytes(4096 * 64)
 			reader, _ := NewReader(strings.NewReader(content), format)
-			block, _ := reader.ReadBlock()
+			block, _ := reader.ReadBlock(nil)
 			for b.Loop() {
 				if err := block.VisitRecords(func(_, _ []byte) error { return nil }); err != nil {
 					b.Fatal(err)

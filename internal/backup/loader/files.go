@@ -24,6 +24,8 @@ type File struct {
 	Name   string
 	Format recordfile.Format
 	Open   func() (io.ReadCloser, error)
+	// IsPipe is true if a read can wait for another process.
+	IsPipe bool
 }
 
 // AddFiles adds the records of files and ends the input. A later record of a key wins, as does one in a later file. The
@@ -70,12 +72,23 @@ func (l *Loader) addFile(file File, firstSequence uint64) bool {
 		return submitBlock(recordfile.Block{}, err)
 	}
 	for {
-		block, err := reader.ReadBlock()
-		if errors.Is(err, io.EOF) {
-			return submitBlock(block, nil)
+		isLong := false
+		block, err := reader.ReadBlock(func() {
+			// One process can write several pipes, and finish this record only after one that would wait for it.
+			if isLong = !file.IsPipe; isLong {
+				l.longBlockMutex.Lock()
+			}
+		})
+		isLast := errors.Is(err, io.EOF)
+		if isLast {
+			err = nil
 		}
-		if !submitBlock(block, err) {
-			return false
+		isSubmitted := submitBlock(block, err)
+		if isLong {
+			l.longBlockMutex.Unlock()
+		}
+		if isLast || !isSubmitted {
+			return isSubmitted
 		}
 	}
 }

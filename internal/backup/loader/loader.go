@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ const (
 type Loader struct {
 	sorter      *recordsort.Sorter
 	bufferBytes int
+	// longBlockMutex lets one file at a time hold a long block that the sorter has not taken. One can need 200 MB.
+	longBlockMutex sync.Mutex
 	// inputBytes counts the bytes that AddFiles has read, writtenBytes the keys and values in chunks, and sortedBytes
 	// those in the sort, once it is finished.
 	inputBytes, writtenBytes, sortedBytes atomic.Int64

@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/porchester-graph/bulkmover/bulkload"
 )
@@ -70,6 +72,22 @@ func TestRefusedLoadCreatesNothing(t *testing.T) {
 
 	u.runCommand("load", "refused", writeInputFile(t, "edges.txt", "key\tvalue\na\t1\n"), "--group", 1, "--format", "tsv")
 	u.requireFailure("already exists", "load", "refused", valid, "--group", 1)
+}
+
+func TestInterruptEndsLoadThatWaitsForPipes(t *testing.T) {
+	u, directory := useSharedCluster(t), t.TempDir()
+	unopened, silent := filepath.Join(directory, "unopened.csv"), filepath.Join(directory, "silent.csv")
+	requireNoError(t, syscall.Mkfifo(unopened, 0o600), syscall.Mkfifo(silent, 0o600))
+	command := u.newCommand("load", "interrupted load", unopened, silent, "--group", 1)
+	requireNoError(t, command.Start())
+	defer time.AfterFunc(20*time.Second, func() { _ = command.Process.Kill() }).Stop()
+	writer, err := os.OpenFile(silent, os.O_WRONLY, 0)
+	requireNoError(t, err, command.Process.Signal(os.Interrupt))
+	defer writer.Close()
+	if err := command.Wait(); err == nil || !command.ProcessState.Exited() {
+		t.Fatalf("the interrupted load ended with %v; expected an exit code above 0", err)
+	}
+	u.requireFailure("does not exist", "partition", "show", "interrupted load")
 }
 
 func TestBackupOfAnExporterIsRestored(t *testing.T) {
