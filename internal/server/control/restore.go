@@ -15,6 +15,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
+	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -159,7 +160,7 @@ func (s *Service) UpdateRestore(ctx context.Context, request *bulkmoverpb.Update
 		case hasEnded && isAbort:
 			return &bulkmoverpb.Restore{Id: request.Id}, nil
 		case hasEnded:
-			return nil, newNotFound("the restore of partition %q has ended: it was dropped, replaced or idle for too long", request.Name)
+			return nil, newNotFound("the restore of partition %q has ended: it was dropped, replaced or idle for too long, or its group was rebuilt", request.Name)
 		case isAbort && !isUncommittedRestore(entry):
 			return nil, bulkmoverpb.NewInvalid("the restore of partition %q is committed", request.Name)
 		case entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE:
@@ -242,7 +243,7 @@ func (s *session) decideRestore(entry *clusterpb.DirectoryEntry, isCommitted boo
 }
 
 // runRestore is runIntent for an uncommitted restore. It creates the store, and ends the restore once that is aborted or
-// has expired.
+// has expired, or its group is rebuilt.
 func (s *session) runRestore(entry *clusterpb.DirectoryEntry, owner *group, intent *partitionIntent) {
 	lease := &intent.restore
 	lease.renew(0)
@@ -253,19 +254,31 @@ func (s *session) runRestore(entry *clusterpb.DirectoryEntry, owner *group, inte
 	if prefix := entry.RestoreContent.AtomicPrefix; prefix != nil {
 		begin.Range = &clusterpb.RangeDescriptor{AtomicPrefix: prefix, AtomicPrefixId: entry.OperationId}
 	}
-	rejection := s.proposeUntilAnswered(entry, owner, &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}})
+	var rejection error
+	// The first answer precedes any deletion: it shows whether the store is active.
+	for begunHistory := (ownership.History{}); rejection == nil; {
+		history := logprogress.GetHistory(s.recorder.GetProgress(owner.id))
+		isRebuilt := begunHistory.Incarnation != 0 && history.Incarnation != begunHistory.Incarnation
+		if lease.isBegun.Load() && (isRebuilt || s.getEntry(entry.Name) != entry || lease.isAborted.Load() || lease.isOlderThan(maxRestoreTimeout)) {
+			break
+		}
+		// The disks of a forced recovery can lack the store, so each history needs the command.
+		if !lease.isBegun.Load() || history != begunHistory {
+			rejection = s.proposeUntilAnswered(entry, owner, &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}})
+			begunHistory = history
+			lease.isBegun.Store(rejection == nil)
+		}
+		if notify.Sleep(s.ctx, restorePollInterval) != nil {
+			return
+		}
+	}
 	isActivated := false
-	if lease.isBegun.Store(rejection == nil); rejection != nil {
+	if rejection != nil {
 		// Records from old disks can lack the commit.
 		for report := range s.fetchStoreReports(s.ctx, entry, owner) {
 			isActivated = isActivated || catalog.IsOwned(report.Partition)
 		}
 		intent.err = convertReadError(owner.id, rejection)
-	}
-	for rejection == nil && s.getEntry(entry.Name) == entry && !lease.isAborted.Load() && !lease.isOlderThan(maxRestoreTimeout) {
-		if notify.Sleep(s.ctx, restorePollInterval) != nil {
-			return
-		}
 	}
 	if s.decideRestore(entry, isActivated) != nil {
 		return
