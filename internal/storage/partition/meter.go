@@ -23,6 +23,7 @@ type pacingMeter struct {
 	unchargedBytes int
 	// unyieldedBytes is the work since the last yield, and prepaidBytes the work for which addRead has been charged.
 	unyieldedBytes, prepaidBytes int
+	yielder                      pacing.Yielder
 }
 
 // addBytes takes bytes that were both read and processed.
@@ -48,7 +49,7 @@ func (m *pacingMeter) addWork(byteCount int) error {
 func (m *pacingMeter) yieldIfDue(byteCount int) {
 	if m.unyieldedBytes += byteCount; m.unyieldedBytes >= yieldStepBytes {
 		m.unyieldedBytes = 0
-		pacing.YieldProcessor()
+		m.yielder.YieldWithinShare()
 	}
 }
 
