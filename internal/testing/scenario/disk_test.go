@@ -189,16 +189,15 @@ func TestMissingAndCorruptStagedFilesAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			// With forwarding, the isolated follower would wait 3 s for an unreachable forwarder. The mover can exclude it as
-			// a straggler after 2 s, and then sends it no file until the isolation ends.
-			c := startCluster(t, "--direct-moves")
+			c := startCluster(t)
 			model, resident := c.loadPartition("moving", sourceGroup, partitionBytes), c.loadPartition("resident",
 				destinationGroup, partitionBytes/6)
 			stopTraffic, stopResidentTraffic := c.startTraffic(model), c.startTraffic(resident)
 			id := c.startSlowMove(model.Partition, destinationGroup)
-			// Cut off from its group, the follower stages the source's files and learns of no command.
+			// Cut off from its leader, the follower learns of no command. It stages the files of the source, and those that
+			// the other follower forwards.
 			follower := c.getFollower(destinationGroup)
-			c.isolateNode(follower, listPeers(follower))
+			c.isolateNode(follower, []uint64{c.getLeader(destinationGroup)})
 			const stagedPattern = "staging/*/*.sst"
 			earlier := map[string]bool{}
 			for _, path := range c.listFiles(follower, stagedPattern) {
