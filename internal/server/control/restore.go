@@ -89,7 +89,7 @@ func (a *orderedAction) beginRestore(ctx context.Context, request *bulkmoverpb.B
 	err = a.commitChanges(func(changes *changeSet) (err error) {
 		entry = a.entries[request.Name]
 		if entry.GetState() == clusterpb.DirectoryEntry_STATE_CREATING && entry.Group == request.Group &&
-			proto.Equal(entry.RestoreContent, request.Content) {
+			isSameContent(entry.RestoreContent, request.Content) {
 			intent = a.intents[entry.OperationId]
 			return nil
 		}
@@ -120,6 +120,13 @@ func (a *orderedAction) beginRestore(ctx context.Context, request *bulkmoverpb.B
 		}
 	}
 	return a.describeRestore(entry, owner), nil
+}
+
+// isSameContent ignores StoredBytes, which depends on the boundaries of the chunks. begun can be nil.
+func isSameContent(begun, requested *bulkmoverpb.RestoreContent) bool {
+	requested = proto.CloneOf(requested)
+	requested.StoredBytes = begun.GetStoredBytes()
+	return proto.Equal(begun, requested)
 }
 
 func getRestoreDiskBytes(content *bulkmoverpb.RestoreContent) uint64 {

@@ -144,3 +144,24 @@ func TestBackupServiceProposesOnlyChunksOfRestore(t *testing.T) {
 	c.finishMove(id)
 	records.checkRecords(destinationGroup)
 }
+
+// A repeated load sorts again, and its chunks then have other boundaries and another total size.
+func TestRestoreResumesFromOtherFilesWithTheSameRecords(t *testing.T) {
+	c, target, records, manifest := startBackedUpCluster(t)
+	target.interruptRestore(manifest, backup.RestoreOptions{Name: "restored", Group: destinationGroup}, int64(len(manifest.Ranges[0].Files)))
+	other, err := target.backups.Create(c.newContext(), "p", target, backup.CreateOptions{IsFull: true, MaxChunkBytes: chunkBytes * 2 / 3})
+	c.requireNoError(err)
+	target.setFileHook(nil)
+	target.checkRestore(other.Manifest, "restored", destinationGroup, records)
+	if readCount, fileCount := target.accessCount.Load(), int64(len(other.Manifest.Ranges[0].Files)); readCount > fileCount/2 {
+		t.Fatalf("the restore that had failed at its last file read %d of %d files", readCount, fileCount)
+	}
+}
+
+func TestRestoreOfOtherRecordsReplacesAnInterruptedOne(t *testing.T) {
+	c, target, records, manifest := startBackedUpCluster(t)
+	target.interruptRestore(manifest, backup.RestoreOptions{Name: "restored", Group: destinationGroup}, 20)
+	records.deleteRecords(0, smallKeyCount, 5)
+	target.checkRestore(target.createBackup("p").Manifest, "restored", destinationGroup, records)
+	c.waitForCleanUp(destinationGroup, 1)
+}
