@@ -21,7 +21,7 @@ The guard still paces it.
 
 ## A restore merges; it does not replay
 
-The first design replayed the recorded chunks and change batches into the new store. Instead, the command sorts all changes into a temporary Pebble database, and rewrites
+The first design replayed the recorded chunks and change batches into the new store. Instead, the command sorts all changes into a temporary file, and rewrites
 each chunk that has any. Reasons:
 
 - Each replica stores each record once: 1.016 bytes written per stored byte, from `/proc/PID/io`. A replay costs random reads and compactions on three replicas.
@@ -31,6 +31,9 @@ each chunk that has any. Reasons:
 
 A k-way merge of the change files was rejected because each has at most 32,768 keys from the whole key space: 1% of 30 billion records is 9,000 open files. With 1% of 400 MB changed, so that every chunk
 is rewritten, a restore took 2.0 s and 455 MB of memory.
+
+The changes were first sorted in a Pebble database, whose directory outlived a killed command. A lock and a sweep would leave it until the next command, and a file system of unlinked files
+for Pebble would keep a second sorter. They now pass through the sorter of `load`, whose files have no names. Its runs are merged once into one file, because a seek in every run for each chunk scans far with long keys.
 
 No catalog command is new. A restore is `BeginIncoming` without a source, and a last, empty change batch sets the version and a new write position. The fence changes because it contains the operation's ID.
 The node that receives an upload computes the chunk's summary, and checks order, bounds, limits and the absence of range deletions. The control group compares the sum with the manifest.
@@ -76,6 +79,14 @@ The p99 ratios in `docs/performance.md` are from the first series' code, and are
 - **S3.** With SeaweedFS on the same cores, one run of 400 MB took 4.6 s to create and 2.3 s to restore.
 - `--all` took 3.4 s for 101 small partitions, and 1.6 s when repeated.
 - Debian's packages and dependencies, 347,000 records, were loaded, backed up to S3 and restored into another cluster with equal digests.
+
+## Found by a model-run test
+
+- **A repeated load did not resume.** The control group compared the whole description of the content, which includes the size of the files. That differs after each sort.
+  The first tests resumed only from the same manifest.
+- **A forced recovery or a rebuild of the destination** left the restore without its store. It failed after a minute, and blamed the replicas. The control group now begins the store in each history of the
+  group. Ending the restore instead would discard the copy after every power loss that needs an acceptance. A rebuild ends it, because nothing is left to keep.
+- **`verify` beside `prune`** reported the deleted backup as damaged. A missing file is now damage only while the manifest exists.
 
 ## Open
 

@@ -97,7 +97,7 @@ func (c *Cluster) Restore(
 	switch {
 	case err == nil:
 		return begun.Id, nil
-	case errors.Is(err, repository.ErrDamaged) || errors.As(err, &rejectedError{}):
+	case errors.Is(err, repository.ErrDamaged) || errors.Is(err, repository.ErrPruned) || errors.As(err, &rejectedError{}):
 		_ = running.sendUpdate(ctx, bulkmoverpb.UpdateRestoreRequest_ACTION_ABORT) // If it fails, the restore expires.
 		return 0, err
 	}

@@ -121,7 +121,7 @@ func newBackupListCommand() *cobra.Command {
 	return cmd
 }
 
-// listBackups gives each view the error of its manifest, or else that of check.
+// listBackups gives each view the error of its manifest, or else that of check. It omits a backup that is pruned meanwhile.
 func listBackups(in *invocation, source location.Location, selection repository.Selection, check func(*repository.Manifest) error) ([]backupView, error) {
 	views := []backupView{}
 	err := repository.VisitBackups(in.ctx, source, selection, func(entry repository.Entry, manifest *repository.Manifest, err error) error {
@@ -129,7 +129,9 @@ func listBackups(in *invocation, source location.Location, selection repository.
 		if err == nil {
 			view, err = newBackupView(manifest), check(manifest)
 		}
-		if err != nil {
+		if errors.Is(err, repository.ErrPruned) {
+			return in.ctx.Err()
+		} else if err != nil {
 			view.Error = err.Error()
 		}
 		views = append(views, view)

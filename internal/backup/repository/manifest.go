@@ -49,6 +49,9 @@ const (
 // ErrDamaged marks the error for a backup that no repetition can read.
 var ErrDamaged = errors.New("the backup is damaged")
 
+// ErrPruned marks the error for a backup that was deleted after its manifest had been read.
+var ErrPruned = errors.New("the backup has been pruned meanwhile")
+
 var (
 	idPattern         = regexp.MustCompile(`^[0-9]{8}-[0-9]{6}\.[0-9]{6}-[0-9a-f]{8}$`)
 	unsafeNamePattern = regexp.MustCompile(`[^a-z0-9]+`)

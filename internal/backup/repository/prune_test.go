@@ -243,3 +243,20 @@ func TestBackupIsNewestAlthoughItsClockIsBehind(t *testing.T) {
 		t.Errorf("the newest backup is %s, expected %s: %v", found.GetId(), later.Id, err)
 	}
 }
+
+func TestBackupThatIsPrunedWhileItIsReadIsNotDamaged(t *testing.T) {
+	target := openDirectory(t, t.TempDir())
+	pruned := writeBackup(t, target)
+	writeBackup(t, target)
+	reader, err := OpenReader(t.Context(), target, pruned)
+	requireNoError(t, err)
+	defer reader.Close()
+	_, err = Prune(t.Context(), target, testPartition, PruneOptions{KeptCount: 1})
+	requireNoError(t, err)
+	_, openError := OpenReader(t.Context(), target, pruned)
+	for _, err := range []error{openError, reader.Verify(t.Context(), func(uint64) {})} {
+		if !errors.Is(err, ErrPruned) || errors.Is(err, ErrDamaged) {
+			t.Errorf("the error is %v, expected only %v", err, ErrPruned)
+		}
+	}
+}

@@ -56,13 +56,13 @@ type part struct {
 // temporary file. manifest must be from ReadManifest or Finish. The caller must close the reader.
 func OpenReader(ctx context.Context, source location.Location, manifest *Manifest) (*Reader, error) {
 	sizes, err := listFileSizes(ctx, source, manifest.Partition)
-	if err == nil {
-		err = sizes.checkFiles(manifest.Partition, manifest.Ranges...)
-	}
 	if err != nil {
 		return nil, err
 	}
 	reader := &Reader{source: source, manifest: manifest}
+	if err := sizes.checkFiles(manifest.Partition, manifest.Ranges...); err != nil {
+		return nil, reader.classifyMissingFile(ctx, err)
+	}
 	for _, backedUp := range manifest.Ranges {
 		for _, file := range backedUp.Files {
 			if file.ChunkRange != nil {
@@ -114,6 +114,15 @@ func (r *Reader) Close() error {
 	return r.sortedChanges.Close()
 }
 
+// classifyMissingFile returns damage unless the manifest is gone too. Prune deletes that before the files.
+func (r *Reader) classifyMissingFile(ctx context.Context, damage error) error {
+	name := formatManifestName(finishedDirectory, r.manifest.Partition, r.manifest.Id)
+	if err := r.source.ReadObject(ctx, name, io.Discard); errors.Is(err, fs.ErrNotExist) {
+		return ErrPruned
+	}
+	return damage
+}
+
 // readFile returns content that matches the file's checksum, or nil if there is no file.
 func (r *Reader) readFile(ctx context.Context, file *clusterpb.BackupFile) (*move.Buffer, error) {
 	if file.File == nil {
@@ -122,7 +131,7 @@ func (r *Reader) readFile(ctx context.Context, file *clusterpb.BackupFile) (*mov
 	name, content := formatFileName(r.manifest.Partition, file), &move.Buffer{}
 	err := r.source.ReadObject(ctx, name, &limitedWriter{content, MaxFileBytes})
 	if errors.Is(err, fs.ErrNotExist) {
-		err = newDamageError("file %s is missing", name)
+		err = r.classifyMissingFile(ctx, newDamageError("file %s is missing", name))
 	} else if err == nil {
 		err = checkFileSize(name, content.Size(), file.File)
 	}
