@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -111,6 +112,13 @@ func (s *testStore) damageRandomRecordTable(t *testing.T, random *rand.Rand) boo
 	return true
 }
 
+func (s *testStore) cloneWithEmptyCaches() *testStore {
+	s.t.Helper()
+	store, err := newTestEngine(s.t, s.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})).Open(s.directory)
+	requireNoError(s.t, err)
+	return &testStore{Store: store, t: s.t}
+}
+
 // The tables have many blocks. Range repairs and splits cut them at any key, under views that stay open.
 func TestBulkReadsOfCutAndDamagedTablesMatchTheModel(t *testing.T) {
 	t.Parallel()
@@ -126,6 +134,8 @@ func TestBulkReadsOfCutAndDamagedTablesMatchTheModel(t *testing.T) {
 			case 0:
 				store.compactAll()
 			case 1, 2:
+				// Apply refuses a range that ends at the last key of a table which is newer than the range repair.
+				store.waitForCompactions()
 				requireNoError(t, store.fetchRange(generateBulkReadRange(random), store).Apply())
 			case 3:
 				if key := []byte(formatKey(random.IntN(bulkReadKeyCount))); step > 12 && store.GetState().Bounds == nil {
@@ -152,6 +162,13 @@ func TestBulkReadsOfCutAndDamagedTablesMatchTheModel(t *testing.T) {
 			view := store.openView()
 			defer view.Close()
 			requireBulkReads(t, random, view, store.model, true)
+			// A pass may miss only damage outside the bounds of a cut table, which no read meets.
+			if err := store.runScrubPass(unpaced); !errors.Is(err, ErrRangeDamaged) {
+				requireNoError(t, err)
+				restarted := store.cloneWithEmptyCaches()
+				restarted.requireContent(store.model)
+				restarted.compactAll()
+			}
 		}
 	})
 }
