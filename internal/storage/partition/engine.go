@@ -150,6 +150,7 @@ func NewEngine(config EngineConfig) *Engine {
 	e.workers.Go(func() { e.compactions.runDispatcher(ctx) })
 	e.workers.Go(func() { e.runMemtableReclaimer(ctx) })
 	e.workers.Go(func() { e.runLowDiskSweeps(ctx) })
+	e.workers.Go(func() { e.runCutTableRewrites(ctx) })
 	return e
 }
 

@@ -35,6 +35,7 @@ type Store struct {
 	memtables      memtableUsage
 	deferral       compactionDeferral
 	sweep          sweepState
+	cutTables      cutTableState
 	writeRate      writeRate
 	damagedTables  damagedTables
 	scrub          scrubState

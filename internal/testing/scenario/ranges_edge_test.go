@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -61,4 +62,38 @@ func TestRebuildOfOneGroupKeepsTheRangesOfTheOthers(t *testing.T) {
 	c.requireNoError(importCommand.Run())
 	records.values = map[string]string{"m/1": "first", "m/2": "first", "o/1": "second"}
 	records.checkRecords(destinationGroup)
+}
+
+func TestRangeThatMovesAwayLeavesNoGarbageInTheTablesOfItsSibling(t *testing.T) {
+	t.Parallel()
+	const recordCount = 4000
+	for name, movedIndex := range map[string]int{"lower": 0, "upper": recordCount - 1} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, "--chunk-size", "32MiB")
+			records := c.newRecordSet("p", destinationGroup)
+			records.putRandomRecords(0, recordCount, 1)
+			c.runMove("p", sourceGroup) // This leaves the records in the bottom level.
+			records.splitAtIndex(recordCount / 2)
+			c.runCommand("move start p --to %d --range %s", destinationGroup, formatRecordKey(movedIndex))
+			// A restart ends the deferral of compactions, which lasts for over a minute after a move.
+			c.applyToNodes(c.KillNode, listInitialMembers(sourceGroup)...)
+			c.applyToNodes(c.StartNode, listInitialMembers(sourceGroup)...)
+			for _, nodeID := range listInitialMembers(sourceGroup) {
+				c.waitUntil(func() error {
+					var tableBytes int64
+					for _, path := range c.listFiles(nodeID, "stores/*/*.sst") {
+						if info, err := os.Stat(path); err == nil {
+							tableBytes += info.Size()
+						}
+					}
+					const maxBytes = recordCount / 2 * valueBytes * 12 / 10
+					return checkCondition(tableBytes < maxBytes, "node %d has %d bytes of tables; expected under %d", nodeID, tableBytes, maxBytes)
+				})
+			}
+			records.checkScan()
+			c.checkReplicas("p", sourceGroup)
+			c.runCommand("move start p --to %d", destinationGroup)
+			records.checkRecords(destinationGroup)
+		})
+	}
 }
