@@ -94,7 +94,12 @@ func (v partitionView) formatGroups() string {
 
 // fetchPartition describes a partition, after a short wait if the digest of one of its ranges is provisional.
 func (in *invocation) fetchPartition(name string) (*bulkmoverpb.Partition, error) {
-	for deadline := time.Now().Add(exactDigestTimeout); ; {
+	return in.fetchPartitionUntil(name, time.Now().Add(exactDigestTimeout))
+}
+
+// fetchPartitionUntil is fetchPartition with a wait that ends at deadline.
+func (in *invocation) fetchPartitionUntil(name string, deadline time.Time) (*bulkmoverpb.Partition, error) {
+	for {
 		partition, err := in.client.Admin().GetPartition(in.ctx, &bulkmoverpb.PartitionRequest{Name: name})
 		if !slices.ContainsFunc(partition.GetRanges(), (*bulkmoverpb.Partition).GetIsDigestProvisional) ||
 			time.Now().After(deadline) || notify.Sleep(in.ctx, exactDigestInterval) != nil {

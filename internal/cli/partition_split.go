@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -98,15 +99,19 @@ func (f *splitFlags) runSplit(in *invocation, name string) error {
 			table.addLine("Dry run: partition %q would be split at key %q. Nothing was changed.", name, key)
 		})
 	}
+	digestDeadline := time.Now().Add(exactDigestTimeout)
 	partition, err := in.client.Admin().SplitPartition(in.ctx, &bulkmoverpb.SplitPartitionRequest{Name: name, Key: key})
 	if err != nil {
 		return explainUnsupported("partition split", err)
 	}
 	move, moveError := f.moveUpperPart(in, partition, key, options)
-	if latest, err := in.fetchPartition(name); err == nil {
-		partition = latest
-	} else if move != nil && in.ctx.Err() == nil {
-		moveError = errors.Join(moveError, err)
+	// A slow split shows that the group is busy, and another description would be slow too.
+	if move != nil || time.Now().Before(digestDeadline) {
+		if latest, err := in.fetchPartitionUntil(name, digestDeadline); err == nil {
+			partition = latest
+		} else if move != nil && in.ctx.Err() == nil {
+			moveError = errors.Join(moveError, err)
+		}
 	}
 	if view.partitionView = newPartitionView(partition); move != nil {
 		view.Move = new(newMoveView(move))
