@@ -60,3 +60,18 @@ Three more rules compared names, and were found by reading. Old records overlook
 while it was the only copy of an upper part. A split's new epoch made a stale read look like the loss of a kept copy. Only the first has a test that fails without its fix.
 
 Longer runs also found [two late activations](late-activation.md#a-restored-source-proves-nothing). One of the 17 has no split in its cause: after an undetected rollback and two restores, the collection of incoming copies deleted a last copy.
+
+## Where ranges meet other features
+
+An independent review found these by reading, and then arranged each case.
+
+| Finding | Result |
+| --- | --- |
+| The procedure for a lost group drops each unavailable partition, which deleted its intact ranges in other groups. No command could export those. | That drop needs a confirmation, and `export --except-group` saves them. Creating the lost range again in place would avoid the copy, but the directory takes such an entry for a split. |
+| After a change of the prefix, the lowest range refused a repeated batch that an upper range had applied | The bounds of the first mutation are checked before the prefixes |
+| A delayed `SetAtomicPrefix` applied to a later partition of that name | It is ordered after the owning operation |
+| Sibling ranges count their write positions separately. A write whose first attempt is lost keeps the position of a busier sibling, and cannot be repeated. | Open. Its outcome is reported as unknown. The Go client meets this only while it does not know the split. Bounds in each write's response would tell it. |
+| A partition of the third release can have a range's name, by design or with a chance of 2^-32 for a name of that shape | Open. It is not listed, cannot be dropped, and is quarantined once the partition that it names exists. |
+
+Random sequences against real nodes found nothing else in 300 s. They mixed splits at keys of zero and 0xff bytes with cancelled, kept and reversed moves, killed leaders and groups, emptied followers,
+backups, snapshots and new creations, under conditional batches and follower reads. An import of shuffled keys ran at 40 to 50 MB/s without a prefix, 44 to 53 MB/s with `key`, and 33 to 40 MB/s into eight ranges of one group.

@@ -91,7 +91,7 @@ The simulator splits ranges under all of its faults, and crashes nodes after the
 | Two replicas must agree | 0 | `TestWrongRecordsOfOneReplicaDoNotBecomeTheDigest` |
 | A clone replaces no newer store | 0 | The required event `clone discarded` |
 | A narrowed repair rejects older exports | 0 | Nothing; `TestNarrowedRepairRejectsExportsFromBeforeTheSplit` was added |
-| A restarted copy begins after the split | 0 | Nothing. The cutover's comparison would abort such a move. |
+| A restarted copy begins after the split | 0 | `TestReverseMoveAfterASplitStartsItsChangesAtTheSplit`. The cutover's comparison would abort such a move. |
 
 `fault-test --moves 60` passed with seeds 1 to 3, which had 87 splits and 82 moves of ranges.
 
@@ -101,6 +101,26 @@ The simulator splits ranges under all of its faults, and crashes nodes after the
 - No rescan, scrub or recovery by the digest runs while a digest is provisional. If a block of each part is damaged in every replica, the digests stay provisional, and neither part can move.
 - The upper store starts with an empty block cache, and both lose their cached records. The page cache is shared, because the tables are the same files.
 - A table that the split cuts keeps its whole file until both stores have compacted their parts of it.
+
+## The garbage in cut tables
+
+Pebble compacts no table because it is virtual, so an idle range kept its sibling's records for ever. A partition of 570 MB was split into 31 ranges, and every other one moved.
+One replica of each group then held 622 MB together, against 554 MB before the splits. The garbage is at most two tables for each level, so only small ranges have much.
+
+| Option | Result |
+| --- | --- |
+| Rewrite the tables at the split | Not built. A split would write data, although the hard links waste nothing while both parts stay. |
+| Excise the table, and ingest its records again | Not built. That blocks writes, and ends open snapshots. |
+| Compact its key range | Not built. Pebble's `Compact` rewrites a table of the bottom level only if a higher level overlaps it. |
+| **Delete a key that is too long to exist, and compact that key** | Chosen, for files with one link. The same run ended with 543 MB. |
+
+The compaction obeys the deferral after a move, so the space returned within 100 s, and not yet after 15 s. A file that several ranges of one group still link is left alone.
+
+## The time of the command
+
+With nine nodes on four cores and 570 MB, `partition split --by size` took 0.6 s beside 12,000 requests a second, whose slowest took 67 ms. Beside an import that saturated the cores, five splits took 1.1 to 2.2 s.
+The command described the partition again afterwards, and waited half a second for its digests. It now counts that time from the start of the split, and five splits took 0.8 to 1.0 s.
+Each series ran once. The slowest request took 0.6 s in both. With a compiler and a second cluster on the same cores, one of 15 splits still took 2.6 s.
 
 ## Time to relief
 

@@ -38,6 +38,11 @@ func NewStaleWriteIDError(partition string, id *WriteID, writePosition uint64) e
 			writePosition,
 		)
 	}
+	if id.Position > writePosition {
+		// Such a position can be from another range, and is accepted once this one has reached it.
+		return status.Errorf(codes.OutOfRange, "write_id.position %d is above write_position %d of partition %q; the outcome is unknown",
+			id.Position, writePosition, partition)
+	}
 	return status.Errorf(
 		codes.OutOfRange,
 		"partition %q, whose write_position is %d, keeps no results for write_id.position %d; "+

@@ -193,3 +193,14 @@ func TestDelayedAtomicPrefixDoesNotApplyToALaterCreation(t *testing.T) {
 	c.requireAccepted(newCreate("p", 1), newDrop("p", 3), newCreate("p", 4), newSetPrefix("p", 2, twoBytePrefix))
 	c.requireAccepted(newKeyedWrite("p", "aa", "zz"))
 }
+
+func TestReverseMoveAfterASplitStartsItsChangesAtTheSplit(t *testing.T) {
+	c := newVersion5Catalog(t)
+	c.requireAccepted(newBegin("p", 5, 0), newIngest("p", 5, 1), newActivate("p", 5), newSetPrefix("p", 6, twoBytePrefix), newSplit("p", 7, "m"))
+	splitIndex, reverse := c.index, newSpec("p", 8)
+	reverse.ReversesMoveId = 5
+	c.requireAccepted(newPutMove(reverse))
+	if startIndex := c.GetMove(8).StartIndex; startIndex != splitIndex {
+		t.Fatalf("the move starts at index %d, expected %d: the change index does not list the keys that the split removed", startIndex, splitIndex)
+	}
+}
