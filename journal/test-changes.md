@@ -350,6 +350,10 @@ The tests of package `replica` that set its atomics or compared its sentinel err
 `fault-test` has a seventh partition, which it splits and whose ranges it moves. The other six keep their workload, and `--moves` still counts only their moves. The new one is exempt from the
 checks of versions, because each range counts its own. The ownership simulation follows keys instead of names; a run without splits makes the same draws as before.
 Three tests changed only in how they build a fixture: `TestSharedWriterNeverReusesTheFenceOfItsAbandonedBatch`, the mock writer of the import divider, and the bounds in `ownership`'s `assignClaims`.
+`TestBadInputNamesCauseAndChangesNothing` ignores the new field `ranges`, whose element has the load and the disk size that it already ignored.
+
+An independent model review found neither change weaker than before. The end-to-end test still compares every field that it compared, and a split would change `epoch`. In `fault-test`, the exemption depends
+on `isSplitting`, which only the seventh partition has; its records and its history are still checked. Nothing checks there that the version of one range never falls, or that a snapshot's page has its range's version.
 
 ## Splits in the simulator
 
