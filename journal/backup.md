@@ -86,6 +86,7 @@ The p99 ratios in `docs/performance.md` are from the first series' code, and are
   The first tests resumed only from the same manifest.
 - **A forced recovery or a rebuild of the destination** left the restore without its store. It failed after a minute, and blamed the replicas. The control group now begins the store in each history of the
   group. Ending the restore instead would discard the copy after every power loss that needs an acceptance. A rebuild ends it, because nothing is left to keep.
+- **`--resume-timeout`** was only in the control leader's memory, so an election reset it to 10 minutes. The directory now stores that of the first run.
 - **`verify` beside `prune`** reported the deleted backup as damaged. A missing file is now damage only while the manifest exists.
 
 ## Open

@@ -596,6 +596,8 @@ type DirectoryEntry struct {
 	RestoreContent *messagepb.RestoreContent `protobuf:"bytes,370,opt,name=restore_content,json=restoreContent,proto3" json:"restore_content,omitempty"`
 	// With restore_content: a majority of the group has all of it. The creation then needs no client, and cannot be aborted.
 	IsRestoreCommitted bool `protobuf:"varint,371,opt,name=is_restore_committed,json=isRestoreCommitted,proto3" json:"is_restore_committed,omitempty"`
+	// With restore_content: BeginRestoreRequest.timeout_ms, which a new leader applies until the next renewal.
+	RestoreTimeoutMs uint64 `protobuf:"varint,470,opt,name=restore_timeout_ms,json=restoreTimeoutMs,proto3" json:"restore_timeout_ms,omitempty"`
 	// The start of the partition's latest backup; 0 if there was none. Only the first range's entry has it.
 	LastBackupUnixMs int64 `protobuf:"varint,372,opt,name=last_backup_unix_ms,json=lastBackupUnixMs,proto3" json:"last_backup_unix_ms,omitempty"`
 	// Absent unless the partition is split. name is then that of the range. The bounds of a partition's entries are
@@ -706,6 +708,13 @@ func (x *DirectoryEntry) GetIsRestoreCommitted() bool {
 		return x.IsRestoreCommitted
 	}
 	return false
+}
+
+func (x *DirectoryEntry) GetRestoreTimeoutMs() uint64 {
+	if x != nil {
+		return x.RestoreTimeoutMs
+	}
+	return 0
 }
 
 func (x *DirectoryEntry) GetLastBackupUnixMs() int64 {
@@ -957,7 +966,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x0ereserved_names\x18\v \x03(\tR\rreservedNames\x12.\n" +
 	"\x13has_checked_entries\x18\f \x01(\bR\x11hasCheckedEntriesB\n" +
 	"\n" +
-	"\b_last_id\"\xda\x05\n" +
+	"\b_last_id\"\x89\x06\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -968,7 +977,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x13dropped_creation_id\x18\a \x01(\x04R\x11droppedCreationId\x12.\n" +
 	"\x13served_operation_id\x18\b \x01(\x04R\x11servedOperationId\x12F\n" +
 	"\x0frestore_content\x18\xf2\x02 \x01(\v2\x1c.bulkmover.v1.RestoreContentR\x0erestoreContent\x121\n" +
-	"\x14is_restore_committed\x18\xf3\x02 \x01(\bR\x12isRestoreCommitted\x12.\n" +
+	"\x14is_restore_committed\x18\xf3\x02 \x01(\bR\x12isRestoreCommitted\x12-\n" +
+	"\x12restore_timeout_ms\x18\xd6\x03 \x01(\x04R\x10restoreTimeoutMs\x12.\n" +
 	"\x13last_backup_unix_ms\x18\xf4\x02 \x01(\x03R\x10lastBackupUnixMs\x122\n" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
 	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x123\n" +

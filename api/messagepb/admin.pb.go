@@ -3846,11 +3846,13 @@ func (x *RestoreContent) GetAtomicPrefix() *AtomicPrefix {
 }
 
 type BeginRestoreRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Group          uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Content        *RestoreContent        `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
-	SequenceNumber uint64                 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Group   uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Content *RestoreContent        `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	// As in UpdateRestoreRequest. Unlike that, it outlasts a change of the control group's leader.
+	TimeoutMs      uint64 `protobuf:"varint,470,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3904,6 +3906,13 @@ func (x *BeginRestoreRequest) GetContent() *RestoreContent {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *BeginRestoreRequest) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 func (x *BeginRestoreRequest) GetSequenceNumber() uint64 {
@@ -4719,11 +4728,13 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\x03 \x01(\x04R\flogicalBytes\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\tR\x06digest\x12!\n" +
 	"\fstored_bytes\x18\x05 \x01(\x04R\vstoredBytes\x12?\n" +
-	"\ratomic_prefix\x18\x06 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\"\xa0\x01\n" +
+	"\ratomic_prefix\x18\x06 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\"\xc0\x01\n" +
 	"\x13BeginRestoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x126\n" +
-	"\acontent\x18\x03 \x01(\v2\x1c.bulkmover.v1.RestoreContentR\acontent\x12'\n" +
+	"\acontent\x18\x03 \x01(\v2\x1c.bulkmover.v1.RestoreContentR\acontent\x12\x1e\n" +
+	"\n" +
+	"timeout_ms\x18\xd6\x03 \x01(\x04R\ttimeoutMs\x12'\n" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\xdd\x01\n" +
 	"\x14UpdateRestoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +

@@ -44,6 +44,10 @@ type RestoreOptions struct {
 	OnProgress func(Progress)
 }
 
+func (o RestoreOptions) getTimeoutMs() uint64 {
+	return uint64(cmp.Or(o.ResumeTimeout, DefaultResumeTimeout).Milliseconds())
+}
+
 // InterruptedError is the error of a restore or a backup whose work so far is kept. Repeating the call resumes it.
 type InterruptedError struct{ Cause error }
 
@@ -81,7 +85,7 @@ func (c *Cluster) Restore(
 	summary := repository.GetSummary(manifest)
 	chunkBytes, changeBytes := repository.SumFileBytes(manifest.Ranges...)
 	begun, err := c.admin.BeginRestore(ctx, &bulkmoverpb.BeginRestoreRequest{
-		Name: options.Name, Group: options.Group, Content: &bulkmoverpb.RestoreContent{
+		Name: options.Name, Group: options.Group, TimeoutMs: options.getTimeoutMs(), Content: &bulkmoverpb.RestoreContent{
 			Version: summary.Version, KeyCount: summary.KeyCount, LogicalBytes: summary.LogicalBytes, Digest: summary.FormatDigest(),
 			StoredBytes: chunkBytes + changeBytes, AtomicPrefix: manifest.AtomicPrefix,
 		},
@@ -106,8 +110,7 @@ func (c *Cluster) Restore(
 
 func (r *restore) sendUpdate(ctx context.Context, action bulkmoverpb.UpdateRestoreRequest_Action) error {
 	updated, err := r.admin.UpdateRestore(ctx, &bulkmoverpb.UpdateRestoreRequest{
-		Name: r.options.Name, Id: r.latest.Load().Id, Action: action,
-		TimeoutMs: uint64(cmp.Or(r.options.ResumeTimeout, DefaultResumeTimeout).Milliseconds()),
+		Name: r.options.Name, Id: r.latest.Load().Id, Action: action, TimeoutMs: r.options.getTimeoutMs(),
 	})
 	if err == nil {
 		r.latest.Store(updated)

@@ -341,6 +341,7 @@ func (s *session) runIntent(entry *clusterpb.DirectoryEntry, owner *group, inten
 			}
 			created := changes.EditEntry(entry)
 			created.State, created.RestoreContent, created.IsRestoreCommitted = clusterpb.DirectoryEntry_STATE_ACTIVE, nil, false
+			created.RestoreTimeoutMs = 0
 		default:
 			changes.Entries[entry.Name] = nil
 			s.releaseSources(changes, entry.Name)

@@ -44,10 +44,11 @@ type restoreLease struct {
 	timeout   time.Duration
 }
 
-// renew keeps the previous timeout if the new one is 0.
-func (l *restoreLease) renew(timeout time.Duration) {
+// renew keeps the previous timeout if timeoutMs is 0.
+func (l *restoreLease) renew(timeoutMs uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	timeout := time.Duration(min(timeoutMs, uint64(maxRestoreTimeout.Milliseconds()))) * time.Millisecond
 	l.renewedAt, l.timeout = time.Now(), cmp.Or(timeout, l.timeout, defaultRestoreTimeout)
 }
 
@@ -102,7 +103,7 @@ func (a *orderedAction) beginRestore(ctx context.Context, request *bulkmoverpb.B
 		}
 		entry = changes.EditEntry(&clusterpb.DirectoryEntry{
 			Name: request.Name, Group: request.Group, Epoch: 1,
-			AtomicPrefix: request.Content.AtomicPrefix, RestoreContent: request.Content,
+			AtomicPrefix: request.Content.AtomicPrefix, RestoreContent: request.Content, RestoreTimeoutMs: request.TimeoutMs,
 		})
 		intent, err = a.beginIntent(changes, entry, clusterpb.DirectoryEntry_STATE_CREATING)
 		return err
@@ -110,7 +111,7 @@ func (a *orderedAction) beginRestore(ctx context.Context, request *bulkmoverpb.B
 	if err != nil {
 		return nil, err
 	}
-	for intent.restore.renew(0); !intent.restore.isBegun.Load() && !entry.IsRestoreCommitted; {
+	for intent.restore.renew(request.TimeoutMs); !intent.restore.isBegun.Load() && !entry.IsRestoreCommitted; {
 		select {
 		case <-intent.finished:
 			return nil, cmp.Or(intent.err, bulkmoverpb.NewUnavailable("the restore of partition %q has just ended", entry.Name))
@@ -173,7 +174,7 @@ func (s *Service) UpdateRestore(ctx context.Context, request *bulkmoverpb.Update
 		case entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE:
 			return current.describeRestore(entry, owner), nil
 		case request.Action == bulkmoverpb.UpdateRestoreRequest_ACTION_RENEW:
-			intent.restore.renew(time.Duration(min(request.TimeoutMs, uint64(maxRestoreTimeout.Milliseconds()))) * time.Millisecond)
+			intent.restore.renew(request.TimeoutMs)
 			return current.describeRestore(entry, owner), nil
 		case isAbort:
 			intent.restore.isAborted.Store(true)
@@ -253,7 +254,7 @@ func (s *session) decideRestore(entry *clusterpb.DirectoryEntry, isCommitted boo
 // has expired, or its group is rebuilt.
 func (s *session) runRestore(entry *clusterpb.DirectoryEntry, owner *group, intent *partitionIntent) {
 	lease := &intent.restore
-	lease.renew(0)
+	lease.renew(entry.RestoreTimeoutMs)
 	s.waitForNameReuse(entry.Name)
 	begin := &clusterpb.BeginIncoming{
 		MoveId: entry.OperationId, Partition: entry.Name, Epoch: entry.Epoch, ReservedBytes: getRestoreDiskBytes(entry.RestoreContent),

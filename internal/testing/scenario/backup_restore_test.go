@@ -165,3 +165,12 @@ func TestRestoreOfOtherRecordsReplacesAnInterruptedOne(t *testing.T) {
 	target.checkRestore(target.createBackup("p").Manifest, "restored", destinationGroup, records)
 	c.waitForCleanUp(destinationGroup, 1)
 }
+
+// The default timeout would keep this copy for 10 minutes, and delete one with a longer timeout too early.
+func TestResumeTimeoutOutlastsItsControlLeader(t *testing.T) {
+	c, target, _, manifest := startBackedUpCluster(t)
+	leader := c.getLeader(controlGroup)
+	target.interruptRestore(manifest, backup.RestoreOptions{Name: "expired", Group: destinationGroup, ResumeTimeout: backup.MinResumeTimeout}, 20)
+	c.applyToNodes(c.KillNode, leader)
+	c.waitForCleanUp(destinationGroup, 0)
+}
