@@ -377,3 +377,7 @@ A model that wrote none of them read each change, and ran the pinned seeds with 
 | The pinned seeds 53635, 102870, 98845 and 5578 | Weaker: each passed without its rule, because the draws had changed. `TestRevokedMoveThatARebuiltDestinationHasActivatedIsCompleted` and `TestQuarantineOfAnEarlierRestoreIsRefused` replace three, and two other seeds cover the rule of 98845. The other ten fail without their rules. |
 | The exemption for a superseded incoming copy at version 4 | Weaker, and no longer needed, because the collection now waits for a serving owner. Removed. |
 | The admission simulation's excuse for an absent learner | Weaker. [A rule](admission.md) now covers the case, and the excuse needs every listed member to have lost the write. |
+
+## The ID of an atomic prefix
+
+The fixture of `TestSplitSurvivesPowerLossAtEverySync` declared its prefix with an ID below the creation's. The catalog now ignores that as a delayed command, so the fixture uses the next ID. No check changed.

@@ -40,7 +40,7 @@ func newSplitLog() *splitLog {
 		CreatePartition: &clusterpb.CreatePartition{Partition: "a", Id: testStoreID},
 	}})
 	log.appendCommand(&clusterpb.Command{Kind: &clusterpb.Command_SetAtomicPrefix{
-		SetAtomicPrefix: &clusterpb.SetAtomicPrefix{Partition: "a", Id: 1, AtomicPrefix: &messagepb.AtomicPrefix{}},
+		SetAtomicPrefix: &clusterpb.SetAtomicPrefix{Partition: "a", Id: testStoreID + 1, AtomicPrefix: &messagepb.AtomicPrefix{}},
 	}})
 	return log
 }
