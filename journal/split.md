@@ -132,4 +132,52 @@ Each series ran once. The slowest request took 0.6 s in both. With a compiler an
 | 150 MB | 1.73 s | 69 MB in 35 s | 1.1 s | 44%, 78% | none in 15 s |
 
 The generator's send delay had a p99 of 377 and 553 ms, so the neighbors' latencies (over 50 times their baseline) and the served shares do not describe the nodes alone.
-Both moves ran at or below the pacer's minimum rate of 2 MiB/s, and the second waited for its export for about 30 s. The likely cause, not confirmed, is that the source's pacer yields to the overload that the move is to end.
+Both moves ran at or below the pacer's minimum rate of 2 MiB/s, and the second waited for its export for about 30 s.
+
+### Exports on saturated cores
+
+The first guess was that the source's guard yields to the overload. It was wrong: in a reproduction `limited_by` was `export`, the guard permitted 31 to 41 MB/s, and the exporters mostly
+used under 10. In goroutine dumps, all three sampled scans had just returned from `sched_yield`, which a scan called after every 16 KiB. On a saturated core each call lasts
+a time slice of the other threads, and 16 KiB in 3 ms is 5 MB/s. A follower that serves reads, or shares its cores, can be saturated too.
+
+| Option | Result |
+| --- | --- |
+| No yields | Not built: requests on a core that is not saturated would wait behind a scan's time slice. |
+| **A scan's yields take at most a quarter of the time, after the first 10 ms** | Chosen. It needs no signal of overload, and below that share every yield remains. In the model with yields of 3 ms, the scan works for about 75% of the time instead of 1.6%. |
+| A minimum for the guard's limit while the moving partition is overloaded | Not built. With a core for each node, the source's guard was at 32 to 117 MB/s in the one run that was traced. It fell to 6 in a run with one core for the group. |
+
+Old and new are 99cc258 without and with the bound. All runs used `reference`, `graph`, files in memory, and neighbors with 500 reads/s and 75 writes/s. **The machine was too noisy to size the gain:**
+each run measures the capacity again, so the offered loads differ, and the generator's send delay had a p99 of 12 to 1,745 ms. The rows are in the order of the runs within each setting.
+
+| `bench --source-load 1.2 --quick` | Version | Offered, requests/s | Steal time | MB/s | Source reads: goodput ratio | Their successful p99 ratio | Write gap, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 500 MB, a core for each source node | New | 23,114 | 32% | 45.3 | 0.86 | 1.19 | 347 |
+| | Old | 26,266 | 9% | 50.4 | 1.00 | 1.24 | 197 |
+| | New | 45,467 | 4% | 64.1 | 0.81 | 1.22 | 246 |
+| | Old | 47,921 | 15% | 48.4 | 1.02 | 1.03 | 234 |
+| | New | 33,760 | 3% | 77.2 | 1.26 | 0.88 | 198 |
+| | Old | 30,013 | 0% | 74.0 | 1.01 | **7.19** | 330 |
+| 200 MB, two cores for each group | Old | 19,100 | 3% | 26.2 | 1.01 | **9.11** | 125 |
+| | New | 24,162 | 23% | 24.6 | 0.87 | 1.81 | 540 |
+| | Old | 14,995 | 65% | 7.6 | 1.34 | 1.68 | **2,599** |
+| | New | 10,556 | 22% | 35.9 | 1.01 | **15.02** | 108 |
+| | Old | 15,605 | 54% | 5.5 | 0.63 | 1.24 | 1,757 |
+| | New | 8,847 | 35% | 10.8 | 0.96 | 1.63 | 395 |
+
+`bench relief --size 100MB` had one core for each group. Each pair ran at the same time on separate cores, and moved 43 to 46 MB. No run was relieved in the 6 s after its move.
+
+| Pair | Move, old and new | Served share before and during it, old | The same, new | Write gap, old and new |
+| --- | --- | --- | --- | --- |
+| 1 | 17.5 s, 10.7 s | 38%, 10% | 36%, 15% | 1.1 s, 1.8 s |
+| 2 | 13.1 s, 11.6 s | 67%, 48% | 58%, 24% | 1.1 s, **2.1 s** |
+| 3 | 16.0 s, 6.9 s | 52%, 30% | 58%, 19% | 1.5 s, 0.8 s |
+
+| Earlier single runs | Old | New |
+| --- | --- | --- |
+| `bench relief`, 46 MB moved | 71.1 s, with a write gap of 18 s, during the steal time of the next row | 8.8 s |
+| 100 MB, one core for each group | 2.8 MB/s, with 66% steal time and a write gap of 19 s | 5.2 MB/s, with none |
+| 200 MB, one core for the source | | Stopped: nothing was copied after 16 s, in which the leader changed |
+| 200 MB, a core for each source node | | 37.7 MB/s |
+
+The bound shortened the move in each pair, and in two of them the hot partition was served less meanwhile. **No run reached the target of 80 MB/s,** and `export` is still the most frequent limit.
+The sources had up to 360 runnable goroutines, behind which a scan probably waits after each step of its pacer; that was not measured. Nor was a real move off a source that is not overloaded.
