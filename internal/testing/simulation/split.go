@@ -20,7 +20,7 @@ import (
 func (s *simulation) startSplit(model *partitionModel, key int) {
 	prefix, owner, id := &bulkmoverpb.AtomicPrefix{}, model.owner, s.allocateID()
 	commands := []*clusterpb.Command{
-		{Kind: &clusterpb.Command_SetAtomicPrefix{SetAtomicPrefix: &clusterpb.SetAtomicPrefix{Partition: model.name, Id: 1, AtomicPrefix: prefix}}},
+		{Kind: &clusterpb.Command_SetAtomicPrefix{SetAtomicPrefix: &clusterpb.SetAtomicPrefix{Partition: model.name, Id: id, AtomicPrefix: prefix}}},
 		{Kind: &clusterpb.Command_SplitPartition{SplitPartition: &clusterpb.SplitPartition{
 			Partition: model.name, Id: id, Key: encodeKey(key), UpperPartition: fmt.Sprintf("%s/%d", model.name, key),
 			AtomicPrefix: prefix, UpperMillionths: s.random.Uint32N(storemachine.Millionths + 1),
