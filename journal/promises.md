@@ -6,8 +6,9 @@ The fault tests were written with the system, so they can share its wrong assump
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
 imports only `api/bulkmoverpb` and `client`.
 
-The [latest round](#the-round-after-the-library-was-separated), up to `0015b67`, found no wrong answer, but missed the limit on
-the p99 in five of six moves. The [round before](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
+The [latest round](#the-round-with-follower-reads-and-ranges), up to `7c577d5`, found no violation, and did not measure latency.
+The [round after the library was separated](#the-round-after-the-library-was-separated), up to `0015b67`, found no wrong answer, but missed the limit on
+the p99 in five of six moves. The [round before that](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
 matched. Its [repeat](#the-repeat-after-the-last-fixes), up to `fb33f3d`, found no violation. The sections before them describe
 the rounds for the first release.
 
@@ -525,3 +526,45 @@ missed 60 MB of overwrites received 0.01 times it. The six machines had 2 cores 
 
 TLS, membership changes, upgrades, overload, fenced writers, clock steps, memory during a repair, and partitions over 2 GB. The embedded host
 had no power loss or network fault. The separate machines did not repeat their runs on the last commit, and ran no faulty build.
+
+## The round with follower reads and ranges
+
+A model that wrote none of the features under test extended a separate checker, so its verdicts are model-labelled. Twelve nodes share four cores of a busy machine, with their
+files in memory, chunks of 256 KiB and a scrub every 4 s. Four partitions of 12,000 keys move without a break, and one is split up to 11 times. Values have 0 bytes to 16 MiB.
+
+| Promise | Check |
+| --- | --- |
+| Linearizable calls, and no lost or repeated write (1, 3) | Versions order the writes. Every byte of each read, scan and condition matches one version that agrees with real time. A refused write never applies. |
+| The same at followers | Over a third of the reads allow a follower, through the Go client or directly at any node. |
+| Conditional batches | All of up to five conditions held at the batch's version, or one did not and nothing changed. |
+| A snapshot is one version (1) | Its pages are read as merged scans, up to 2 s after it was opened. |
+| A split changes no write (1) | Each range's history continues its parent's, from the last version that its two parts share. |
+| Writes resume within 2 s (3) | A probe's latency, while one node has failed |
+| Moves are atomic, durable and resumable (1, 2, 5, 7) | Each ends, with equal digests, and no store or staged file is left. The digest of a final scan equals the replicas' rescan. |
+| Old, empty and damaged disks, and lagging followers (8) | The same history, and three current voters within 90 s |
+
+| Commit | Run | Faults | Completed moves | Splits | Requests | Acknowledged writes | Answered reads |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `21b01e8` | One fault at a time | 31 | 168 | 11 | 412,027 | 158,267 | 152,366 |
+| `21b01e8` | Three at a time, of 27 kinds | 107 | 136 | 11 | 250,731 | 90,406 | 86,947 |
+| `21b01e8` | Three at a time; each kill is a power loss | 60 | 32 | 11 | 81,844 | 23,700 | 26,500 |
+| `21b01e8` and `e38d108` | Two at a time, at version 4; a restart takes either release | 58 | 63 | 0 | 112,885 | 37,599 | 39,037 |
+| `7c577d5` | Three at a time, of 24 kinds | 73 | 112 | 11 | 235,675 | 85,397 | 81,651 |
+| | **Total** | **329** | **511** | **44** | **1,093,162** | **395,369** | **386,501** |
+
+**No answer was wrong, and no acknowledged write was lost.** The totals include 187 moves of ranges, 40,340 conditional batches, 3,262 pages of snapshots, and about 33,700 direct reads that a
+follower served. The longest write under one node's fault took 331 ms, in the first run alone. Five runs on earlier commits, with 499 faults, 437 moves and 1,699,319 requests, were clean too.
+The checker reported a stale read, a lost write and an omitted record that were planted in the split partition's history. It also reported a build whose followers skipped
+their read index and whose batches tested only their last condition; those two faults were not tried apart.
+
+### Findings
+
+18. **A merged scan could read a file that the open had rejected.** Found by reading, and fixed. If another valid table had replaced a table's file, a view from before the range
+    repair read that file afterwards, and omitted records without an error (`partition.TestBulkScanReadsNoFileThatTheOpenHasRejected`).
+19. **Two moves of about 6 MB took 35 and 64 s,** at about 120 KB/s, while pacing named a node's latency. Other moves, scrubs and faults shared those nodes. The cause was not found.
+    One guess is that each small chunk pays again for a block of 16 MiB.
+
+### Not checked
+
+The p99 (4), disk amplification (6), the bytes that a repair or a resumed move sends (5, 7, 8), backups (9) and bulk loads. Also TLS, real disks, several machines, large partitions, idle groups, a sustained overload,
+accepted restores, the finalization of an upgrade, the previous release's client, and fences or reads of several ranges in one call on a split partition.

@@ -381,3 +381,8 @@ A model that wrote none of them read each change, and ran the pinned seeds with 
 ## The ID of an atomic prefix
 
 The fixture of `TestSplitSurvivesPowerLossAtEverySync` declared its prefix with an ID below the creation's. The catalog now ignores that as a delayed command, so the fixture uses the next ID. No check changed.
+
+## Review of the changes for windows in fair shares
+
+A model that wrote none of them read each change to the tests of `fairshare`, and to `TestOverloadedPartitionIsHeldToItsShareBeforeAndAfterItsMove`. All are as strict or stricter.
+The limit of 80 ms in `TestOtherFlowsOfAnOverloadedPartitionAreNotRefused` equals the former `2*targetDelay`. No rule was removed to see a test fail.
