@@ -41,3 +41,8 @@ for another one, since accepting that would abort its cutovers for nothing. It n
 
 After a power loss without one node of each group, with two running moves and a queued one, the command took 10.9 s for 21 groups on four cores (one run). 81 groups did not start on those cores.
 A dry run cannot see the data groups while the control group waits, because a client may not call their peer services.
+
+## A request to join delayed an acceptance
+
+`TestCommittedRestoreOutlastsOldControlDisks` failed once, because `group accept-restore 0` waited 10 s for a leader and exited 1. An excluded replica asked its leaderless group to let it join, and looked at
+nothing else for that request's 5 s: first the node that accepted, and then its peers. The request now ends when a later restore is observed. The test takes 6 s instead of 17 s (four runs each).

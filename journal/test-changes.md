@@ -386,3 +386,6 @@ The fixture of `TestSplitSurvivesPowerLossAtEverySync` declared its prefix with 
 
 A model that wrote none of them read each change to the tests of `fairshare`, and to `TestOverloadedPartitionIsHeldToItsShareBeforeAndAfterItsMove`. All are as strict or stricter.
 The limit of 80 ms in `TestOtherFlowsOfAnOverloadedPartitionAreNotRefused` equals the former `2*targetDelay`. No rule was removed to see a test fail.
+The simulator's model of the control group had the same ID, and now uses the split's.
+
+`TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover` failed once with over 40% steal time, and is unchanged. Its source changed leaders twice, and each new mover starts the minute before the abort again.

@@ -89,7 +89,7 @@ func (r *Replica) runExcluded(ctx context.Context, exclusion *clusterpb.ReplicaE
 			setReplicaID(excludedID)
 			return r.adoptForcedRecovery()
 		case admission.ActionRejoin:
-			if err := r.tryRejoin(ctx); err != nil {
+			if err := r.tryRejoin(ctx, evidence.Recovery.RestoreCount); err != nil {
 				return err
 			}
 		}
@@ -105,8 +105,18 @@ func (r *Replica) runExcluded(ctx context.Context, exclusion *clusterpb.ReplicaE
 }
 
 // tryRejoin returns ErrReopen once the group has granted the new replica ID, ErrRemoved if it never will, or nil.
-func (r *Replica) tryRejoin(ctx context.Context) error {
-	if err := r.requestJoin(ctx); bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+// A group without a leader holds the request until joinTimeout, so a restore after restoreCount ends it early.
+func (r *Replica) tryRejoin(ctx context.Context, restoreCount uint64) error {
+	joinContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for notify.Sleep(joinContext, joinInterval) == nil {
+			if recovery, _ := r.peers.getObservedForcedRecovery(); recovery.RestoreCount > restoreCount {
+				cancel()
+			}
+		}
+	}()
+	if err := r.requestJoin(joinContext); bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
 		return ErrRemoved
 	} else if err != nil {
 		return nil
