@@ -1,6 +1,6 @@
 # Pacing bulk work
 
-[Device limits and one guard](#device-limits-and-one-guard) is the present design. The sections before it describe the controllers that it replaced.
+[Device limits and one guard](#device-limits-and-one-guard) is the present design, with [a guard of small steps](#a-guard-of-small-steps). The sections before them describe the controllers that they replaced.
 
 ## Problem
 
@@ -424,3 +424,48 @@ and the guard then reduces again above 0.6%. All of 192 runs passed, with a wors
 | Counting a pause as slow only above 50%, or keeping slow pauses out of the baseline | Still 3 to 4 of 96 failed |
 | A recovery time of 24 s; thresholds of 0.6% or 0.5% for all stalls | At least 4 of 96 failed |
 | Reductions to 35% instead of 50% | About 90 of 96 failed: the limit landed on 78 MB/s, which exposed the cause |
+
+## A guard of small steps
+
+On a dedicated 32-core machine, first moves ran at 139, 515 and 335 MB/s on `fast`, 56, 74 and 55 on `slow`, and 39, 32 and 52 when shared. The log of the limits showed why.
+The search reached the link's capacity, the guard waited a second for a pause, halved the rate once or twice, and needed 12 s or more to double it. Each garbage collection on the leader, a stall of 15 to 25 ms
+every 2 to 4 s, restarted that recovery. One move stayed at 85 MB/s for 25 s with its p99 at the baseline.
+
+Without the guard, and with the devices' rates given, the limit turned out to be sharp. A tenth to a quarter of the rate separates a ratio of 1.5 from one over 2, so halving is far too much.
+
+Each figure below is one run of a first move, as MB/s (worst ratio), with the files in memory. These runs skipped the final scans, and those up to the rule for late blocks bypassed the fair shares. They chose the design, and are no proof of a gain.
+
+| Variant | `fast` | `slow` | Shared |
+| --- | --- | --- | --- |
+| No guard, 95% of the link | 762 (3.8) | 81 (2.7) | 85 (2.0) |
+| No guard, capped at 1,000; 90; 220 MB/s | 682 (2.7, 17% steal time) | 67 (1.5) | 74 (1.6) |
+| No guard, no garbage collection | | 82 (4.0) | 91 (1.8) |
+| No guard, capped, blocks of 0.1 ms; eight Ps | 800 (2.3); 821 (2.4) | | |
+| No guard; a late block delays the next grants | 834 (2.5) | 88 (2.5; destination 2.0) | |
+| The same, twice as strongly | 769 (2.1) | 77 (1.6) | |
+| Small steps, without that rule | 667 (2.6) | 90 (2.0) | 91 (2.3) |
+| Small steps, with it | 690 (2.2); 219 (1.6) as a machine's first run | 82 (2.0), 78 (1.9) | 87 (2.1), 94 (2.0) |
+| And a window slack of 2 ms instead of 4 | 685 (1.8) | 83 (1.7) | 90 (2.0) |
+| And the incoming queue in each latency | | | 85 (2.1) |
+| And a target of 0.3% instead of 0.5% | | | 82 (2.0) |
+
+The last four rows were kept. With the first three, two more runs fell to 359 and 61 MB/s. A model reproduced such a fall from three stalls at the start, which were judged as if the baseline had none.
+Stalls now count only beyond the baseline's share, and the test for chance includes the baseline's own.
+
+| Tried and removed | Result |
+| --- | --- |
+| A larger headroom for the garbage collector, set again after each collection | A leader collected half as often, but delayed more requests: 800 and 930 in a shared move, against 340 |
+| First chunks of 2 to 16 MiB | Under 2% was copied after 1.1 s, as before. The status names the guard's search, whose steps probably wait for reports between the members |
+
+### Slow reads after a cutover
+
+On `slow`, the moved partition's reads took up to seconds after its cutover. The guess was a cold cache. In fact the p99 stayed under 40 ms in all three runs without the fair shares, and in the one with a twentieth of the
+read-back's rate. It was 1 and 6 s in two runs with both. So the read-back slowed the neighbors, and the shares limited the new partition for that; see [fair-shares.md](fair-shares.md).
+
+### What remains
+
+- The destination's incoming queue bounds `fast` near 800 MB/s and `slow` near 100 while copying. A move also has 1.5 to 2.5 s of start and end.
+- Shared moves fill their followers' outgoing links, and collections take much of the 1% of slow requests.
+- Real steal time still costs more than a tenth: `reference` gave 157 and 189 MB/s at 12%, and 179 at 20%; `fast` gave 198 at 20%. With `--stalls 2 --max-stall 0.3` it gave 219 (1.3), and 216 (1.4) with a slow disk on a source follower.
+- 1 GB of `graph` left a source at 80% of its cores at 165 MB/s (2.35), and one at 120% of its capacity at 115.
+- Nothing but the delay of late blocks limits the CPU time of receiving.

@@ -389,3 +389,8 @@ The limit of 80 ms in `TestOtherFlowsOfAnOverloadedPartitionAreNotRefused` equal
 The simulator's model of the control group had the same ID, and now uses the split's.
 
 `TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover` failed once with over 40% steal time, and is unchanged. Its source changed leaders twice, and each new mover starts the minute before the abort again.
+
+## Forwarding in the test of staged files
+
+`TestMissingAndCorruptStagedFilesAreFetchedAgain` no longer uses `--direct-moves`. Its follower is cut off from its leader instead of from both peers, so it still learns of no command, and
+receives forwarded files. The damage, assertions and timeouts are unchanged. It passed in ten runs of ten.
