@@ -379,7 +379,7 @@ The roofline of one move on `reference` is about 255 MB/s, or 236 for 3 GB with 
 ### Runs
 
 One 32-core machine, files in memory. The parts of the design were not measured one by one. Ratios are the destination's worst.
-[performance.md](../docs/performance.md#a-move-on-one-machine) has the runs of a6e5302 and 01510ec, except one of 3 GB at 196 MB/s with 11% steal time, whose source failed requests in its baseline.
+[A later table](#the-previous-guards-last-figures) has the runs of a6e5302 and 01510ec, except one of 3 GB at 196 MB/s with 11% steal time, whose source failed requests in its baseline.
 
 | Case, on a quiet host | Setting | MB/s | Ratio |
 | --- | --- | --- | --- |
@@ -469,3 +469,18 @@ read-back's rate. It was 1 and 6 s in two runs with both. So the read-back slowe
 - Real steal time still costs more than a tenth: `reference` gave 157 and 189 MB/s at 12%, and 179 at 20%; `fast` gave 198 at 20%. With `--stalls 2 --max-stall 0.3` it gave 219 (1.3), and 216 (1.4) with a slow disk on a source follower.
 - 1 GB of `graph` left a source at 80% of its cores at 165 MB/s (2.35), and one at 120% of its capacity at 115.
 - Nothing but the delay of late blocks limits the CPU time of receiving.
+
+The [alternating series](../docs/performance.md#a-move-on-one-machine) of the final design was worse than its trials: five of eight runs exceeded a ratio of 2, and a first move on `fast` reached 314 MB/s. Those runs were not traced.
+They differ from most trials in a restart that directly follows the load, in the fair shares, and in the later rule for stalls, which tolerates more of them. The moved partition's reads had a p99 of 20 and 35 ms in the
+second of the cutover on `slow`; the seconds after it were not measured.
+
+### The previous guard's last figures
+
+| Case | Commit | MB/s | Destination ratio | Source ratio | Steal time, % |
+| --- | --- | --- | --- | --- | --- |
+| 3 GB, alternating with the next row | 01510ec | 220, 228, 228, 215 | 1.53, 1.42, 1.55, 1.58 | **2.24**, 1.15, 1.23, 1.14 | 1 |
+| The third release | e38d108 | 129, 123, 130, 127 | 1.58, 1.51, 1.39, 1.28 | 1.38, 1.09, 1.13, 1.12 | 0 |
+| Four moves of 900 MB, two out of and two into each group; the slowest | Before c9f07a8 | 91 | 1.71 | 1.73 | 1 |
+| The same | a6e5302 | 39, 78, 17 | **2.21**, 1.54, 1.94 | **2.14, 26, 3.21** | 25, 10, 23 |
+| 1 GB on `slow` | a6e5302 | 69, 48, 44 | **3.03**, 1.38, **4.06** | 1.77, 1.35, **4.99** | 0, 9, 14 |
+| 5 GB on `fast`, with four cores per node | a6e5302 | 265, 301, 305 | **3.56**, 1.43, **2.61** | **3.61**, 1.25, 1.82 | 13, 13, 18 |
