@@ -557,6 +557,8 @@ follower served. The longest write under one node's fault took 331 ms, in the fi
 The checker reported a stale read, a lost write and an omitted record that were planted in the split partition's history. It also reported a build whose followers skipped
 their read index and whose batches tested only their last condition; those two faults were not tried apart.
 
+One more run followed the last change of code, at `3e6c50f`: 62 faults, three at a time, with 11 splits and 195,099 requests. Every check passed.
+
 ### Findings
 
 18. **A merged scan could read a file that the open had rejected.** Found by reading, and fixed. If another valid table had replaced a table's file, a view from before the range
