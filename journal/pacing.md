@@ -484,3 +484,8 @@ second of the cutover on `slow`; the seconds after it were not measured.
 | The same | a6e5302 | 39, 78, 17 | **2.21**, 1.54, 1.94 | **2.14, 26, 3.21** | 25, 10, 23 |
 | 1 GB on `slow` | a6e5302 | 69, 48, 44 | **3.03**, 1.38, **4.06** | 1.77, 1.35, **4.99** | 0, 9, 14 |
 | 5 GB on `fast`, with four cores per node | a6e5302 | 265, 301, 305 | **3.56**, 1.43, **2.61** | **3.61**, 1.25, 1.82 | 13, 13, 18 |
+
+## Open: rare stalls at the edge of the limit
+
+`TestRateYieldsToRareStalls` failed once in a whole run of the tests, with a ratio of 2.31 at 71 MB/s. Its model depends on the order of goroutines. In 120 more runs the ratio was 1.12 to 1.89, so the guard
+sometimes leaves the stalled share near 1%, where the p99 jumps. The test is unchanged, and the guard is not fixed. The longer `startWindowCount` is a suspect.

@@ -4,6 +4,7 @@ package s3server
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -90,16 +91,21 @@ func Start(t testing.TB) {
 	SetEnvironment(t, "http://"+address)
 }
 
+// findFreePorts avoids the kernel's ephemeral range, in which another test's connection can take a port before the
+// server binds it, and the ports of local clusters.
 func findFreePorts(t testing.TB, count int) (ports []string) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
+	const firstPort, portCount = 2000, 4000
+	for _, offset := range rand.Perm(portCount) {
+		port := strconv.Itoa(firstPort + offset)
+		if listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", port)); err == nil {
+			_ = listener.Close()
+			if ports = append(ports, port); len(ports) == count {
+				return ports
+			}
 		}
-		defer listener.Close()
-		ports = append(ports, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
 	}
-	return ports
+	t.Fatalf("fewer than %d ports from %d to %d are free", count, firstPort, firstPort+portCount-1)
+	return nil
 }
 
 // createBucket returns once the server at address can store an object in Bucket.
