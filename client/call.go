@@ -25,6 +25,9 @@ const (
 	// After outageDuration, which no cutover or election reaches, the limit is maxOutageBackoff.
 	outageDuration   = 3 * time.Second
 	maxOutageBackoff = 100 * time.Millisecond
+	// The calls of an outage accumulate, and their retries would starve the handshakes that end it. Each call in a backoff
+	// therefore adds backoffPerCall to that of the others, up to maxCrowdedBackoff and a quarter of their age.
+	backoffPerCall, maxCrowdedBackoff = 100 * time.Microsecond, time.Second
 	// The backoff after REASON_OVERLOADED doubles up to this, so that retries do not add to the load.
 	maxOverloadBackoff = 250 * time.Millisecond
 	// That of a write is longer, because each retry resends its payload.
@@ -66,6 +69,8 @@ type call struct {
 	// range starts at rangeStartKey.
 	routedPartition           string
 	routingKey, rangeStartKey []byte
+	// skippedStartKey is the lowest boundary that skipUnknownRange has removed for this call, or nil.
+	skippedStartKey []byte
 	// write is set for kindIdentifiedWrite, once the call runs.
 	write *identifiedWrite
 	// fenced is set for the batch of a FencedWriter.
@@ -124,6 +129,9 @@ func (c *call) run(ctx context.Context) error {
 			if !c.isRetryable() || c.disableRetries && !c.hasAbandonedWrite() {
 				return c.buildError(ctx.Err())
 			}
+			if isUnanimous, mismatch := c.client.findClusterMismatch(); isUnanimous && c.endsAtOtherCluster() {
+				return newCallError(mismatch, false, nil)
+			}
 			if cause := c.waitForNextRound(ctx); cause != nil {
 				return c.buildError(cause)
 			}
@@ -176,6 +184,12 @@ func (c *call) prepareAttempt(ctx context.Context) error {
 	return c.attachFence(ctx)
 }
 
+// endsAtOtherCluster reports whether the call fails at once if every endpoint is in another cluster. Without an unreachable
+// timeout it waits, because the addresses can pass to the client's own cluster.
+func (c *call) endsAtOtherCluster() bool {
+	return c.client.settings.unreachableTimeout > 0 && !c.mayHaveApplied
+}
+
 // isWrite reports whether the call is a write that the caller cannot simply repeat.
 func (c *call) isWrite() bool { return c.kind == kindIdentifiedWrite || c.kind == kindWrite }
 
@@ -218,6 +232,9 @@ func (c *call) isRetryable() bool {
 
 func (c *call) buildError(cause error) error {
 	c.refreshRoute()
+	if _, mismatch := c.client.findClusterMismatch(); mismatch != nil && !c.mayHaveApplied && c.client.ctx.Err() == nil {
+		c.last.err = mismatch
+	}
 	isOverloaded := c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_OVERLOADED
 	if cause == nil && c.isClusterSilent() && c.last.refusal != nil && !isOverloaded && c.client.ctx.Err() == nil {
 		cause = c.newUnreachableError()
@@ -255,6 +272,12 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 			if route == nil && !running.result.refusal.IsRetryable() && !running.startedAt.After(c.startedAt) {
 				return c.resolveGroup(ctx) // The partition may have been created between that refusal and this call.
 			}
+			if route == nil && c.partition != c.routedPartition && c.routedPartition != "" && !running.result.refusal.IsRetryable() {
+				// The range can have been merged. Only the lookup of the lowest one shows that the partition does not exist.
+				c.client.forgetRanges(c.partition)
+				c.recordAttempt(ctx, newUnsentOutcome("the ranges of partition %q have changed", c.routedPartition))
+				return nil
+			}
 			if route == nil {
 				c.recordAttempt(ctx, running.result)
 				return nil
@@ -274,7 +297,6 @@ func (c *call) resolveGroup(ctx context.Context) *group {
 
 // attempt sends the request to target once.
 func (c *call) attempt(ctx context.Context, owner *group, target *node) outcome {
-	c.updateWriteID()
 	method, mode, leader := c.getMultiplexedMethod(), redirectCall, target
 	if current := owner.getRelay(); current != nil && current.follower == target {
 		method, mode, leader = notMultiplexed, forwardCall, current.leader
@@ -351,7 +373,7 @@ func (c *call) updateRouting(ctx context.Context, owner *group, target *node, re
 // waitForNewRoute handles a REASON_MOVED refusal without a route. The cached route stays in use
 // meanwhile: target may only lag behind its group, and the control group may be down.
 func (c *call) waitForNewRoute(ctx context.Context, owner *group, target *node) {
-	if c.entry.route.Load().group != owner {
+	if c.entry.route.Load().group != owner || c.skipUnknownRange() {
 		return
 	}
 	c.next = owner.demote(target)
@@ -409,9 +431,17 @@ func (c *call) waitForNextRound(ctx context.Context) error {
 		}
 	} else if isOverloaded {
 		c.backoff = max(c.backoff, min(elapsed, maxOverloadBackoff))
+	} else {
+		c.backoff = max(c.backoff, computeCrowdedBackoff(c.client.backoffCount.Add(1), elapsed))
+		defer c.client.backoffCount.Add(-1)
 	}
 	c.visited, c.next = c.visited[:0], nil
 	return notify.Sleep(ctx, c.backoff-rand.N(c.backoff/4))
+}
+
+// computeCrowdedBackoff returns the least delay for a call that started elapsed ago, while callCount calls are in a backoff.
+func computeCrowdedBackoff(callCount int64, elapsed time.Duration) time.Duration {
+	return min(time.Duration(callCount)*backoffPerCall, elapsed/4, maxCrowdedBackoff)
 }
 
 // computeBackoff returns the delay after previous, for a call that started elapsed ago.

@@ -148,6 +148,22 @@ func TestBackoffStaysShortDuringCutover(t *testing.T) {
 	}
 }
 
+func TestBackoffGrowsOnlyForOldCallsAmongMany(t *testing.T) {
+	for _, test := range []struct {
+		callCount         int64
+		elapsed, expected time.Duration
+	}{
+		{callCount: 100, elapsed: time.Minute, expected: 10 * time.Millisecond},
+		{callCount: 50_000, elapsed: 40 * time.Millisecond, expected: 10 * time.Millisecond},
+		{callCount: 50_000, elapsed: 2 * time.Second, expected: 500 * time.Millisecond},
+		{callCount: 50_000, elapsed: time.Minute, expected: time.Second},
+	} {
+		if backoff := computeCrowdedBackoff(test.callCount, test.elapsed); backoff != test.expected {
+			t.Errorf("among %d calls, the backoff after %v is %v; expected %v", test.callCount, test.elapsed, backoff, test.expected)
+		}
+	}
+}
+
 func TestInvokeReturnsServerStatusUnchanged(t *testing.T) {
 	runSimulated(t, func(t *testing.T) {
 		cluster := startMockCluster(t)

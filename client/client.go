@@ -53,6 +53,9 @@ type Client struct {
 	rangeTables sync.Map   // name of a split partition -> rangeTable
 	rangeMutex  sync.Mutex // serializes the changes of rangeTables
 
+	// backoffCount is the number of calls that sleep between two rounds, other than after REASON_OVERLOADED.
+	backoffCount atomic.Int64
+
 	isRefreshingControl atomic.Bool
 	// clusterSelections shares a selectCluster between the first calls.
 	clusterSelections singleflight.Group
@@ -119,7 +122,7 @@ func WithRetryTimeout(timeout time.Duration) Option {
 }
 
 // WithUnreachableTimeout ends a call once it has lasted for timeout, and no node has answered the client for as long.
-// The default, 0, is no limit.
+// It ends the calls of a new client at once if every endpoint is in another cluster. The default, 0, is no limit.
 func WithUnreachableTimeout(timeout time.Duration) Option {
 	return func(s *settings) { s.unreachableTimeout = timeout }
 }

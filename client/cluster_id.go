@@ -92,6 +92,25 @@ func (c *Client) checkEndpointClusters(first *node, id string) error {
 	return checks.Wait()
 }
 
+// findClusterMismatch returns a refusal if an endpoint is in another cluster, and no node of the client's own has ever
+// answered. isUnanimous is set if every endpoint is.
+func (c *Client) findClusterMismatch() (isUnanimous bool, mismatch error) {
+	if c.settings.answers.latest.Load() != 0 {
+		return false, nil
+	}
+	isUnanimous = true
+	for _, endpoint := range c.getNodes(c.endpoints) {
+		if otherID := endpoint.otherClusterID.Load(); otherID == nil {
+			isUnanimous = false
+		} else if mismatch == nil {
+			mismatch = bulkmoverpb.NewUnavailable("endpoint %s is in cluster %q, not in cluster %q; correct the endpoints, or the "+
+				"cluster ID (--cluster-id, BULKMOVER_CLUSTER_ID or client.WithClusterID)",
+				endpoint.address, *otherID, *c.settings.clusterID.value.Load())
+		}
+	}
+	return isUnanimous, mismatch
+}
+
 // GetRequestMetadata implements credentials.PerRPCCredentials.
 func (c *clusterID) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
 	id := ""

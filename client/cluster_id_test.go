@@ -67,6 +67,30 @@ func TestConfiguredClusterSkipsAnEndpointOfAnother(t *testing.T) {
 	})
 }
 
+func TestWrongClusterIDIsReportedAsTheCause(t *testing.T) {
+	const timeout, expectedText = 7 * time.Second, `is in cluster "own", not in cluster "typo"`
+	for _, isEndpointDown := range []bool{false, true} {
+		runSimulated(t, func(t *testing.T) {
+			first, second := startClusterNode(t, "own", 0, respondWith(nil)), startClusterNode(t, "own", 0, respondWith(nil))
+			if isEndpointDown {
+				second.nodes[0].server.Stop()
+			}
+			c := newTestClient(t, append(first.getAddresses(), second.getAddresses()...), WithClusterID("typo"), WithUnreachableTimeout(timeout))
+			startedAt := time.Now()
+			_, statusError := c.Admin().GetStatus(context.Background(), &bulkmoverpb.GetStatusRequest{})
+			for _, err := range []error{statusError, c.Put(context.Background(), "p", []byte("key"), nil)} {
+				if requireErrorClass(t, err, ErrRetryable); !strings.Contains(err.Error(), expectedText) || strings.Contains(err.Error(), "control group") {
+					t.Errorf("error is %q; expected %q as the only cause", err, expectedText)
+				}
+			}
+			// The endpoint that is down could be in the named cluster.
+			if elapsed := time.Since(startedAt); isEndpointDown && elapsed < timeout || !isEndpointDown && elapsed > 100*time.Millisecond {
+				t.Errorf("the calls took %v with isEndpointDown=%t", elapsed, isEndpointDown)
+			}
+		})
+	}
+}
+
 // nonLoopbackConnection is a connection in memory that reports an address of a documentation network as its peer.
 type nonLoopbackConnection struct{ net.Conn }
 

@@ -66,7 +66,7 @@ func (c *Client) newFencedWriter(ctx context.Context, partition string, isShared
 	if err := visitRanges(func(startKey []byte) (*bulkmoverpb.RangeBounds, error) {
 		advanced, err := writer.getRangeFence(startKey).obtainFence(ctx, time.Now())
 		return advanced.GetBounds(), err
-	}); err != nil {
+	}, writer.ranges.Clear); err != nil {
 		return nil, err
 	}
 	return writer, nil

@@ -45,6 +45,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_VerifyPartition_FullMethodName:   kindRead,
 	bulkmoverpb.Admin_SampleKeys_FullMethodName:        kindRead,
 	bulkmoverpb.Admin_PlanSplit_FullMethodName:         kindRead,
+	bulkmoverpb.Admin_GetBalancerStatus_FullMethodName: kindRead,
 	bulkmoverpb.Admin_GetMove_FullMethodName:           kindRead,
 	bulkmoverpb.Admin_ListMoves_FullMethodName:         kindRead,
 	bulkmoverpb.Admin_CreatePartition_FullMethodName:   kindWrite,
@@ -57,8 +58,10 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_StartRangeMove_FullMethodName:    kindIdempotentWrite,
 	bulkmoverpb.Admin_SetAtomicPrefix_FullMethodName:   kindIdempotentWrite,
 	bulkmoverpb.Admin_SplitPartition_FullMethodName:    kindIdempotentWrite,
+	bulkmoverpb.Admin_MergePartition_FullMethodName:    kindIdempotentWrite,
 	bulkmoverpb.Admin_UpdateMove_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_CancelMove_FullMethodName:        kindIdempotentWrite,
+	bulkmoverpb.Admin_UpdateBalancer_FullMethodName:    kindIdempotentWrite,
 	bulkmoverpb.Admin_AddGroup_FullMethodName:          kindIdempotentWrite,
 	bulkmoverpb.Admin_FinalizeUpgrade_FullMethodName:   kindIdempotentWrite,
 	bulkmoverpb.Admin_SetGroupDraining_FullMethodName:  kindIdempotentWrite,
@@ -68,6 +71,8 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.Admin_ReplaceNode_FullMethodName:       kindIdempotentWrite,
 	bulkmoverpb.Admin_RemoveNode_FullMethodName:        kindIdempotentWrite,
 	bulkmoverpb.Admin_TransferLeader_FullMethodName:    kindIdempotentWrite,
+
+	bulkmoverpb.Admin_RebuildControlGroup_FullMethodName: kindIdempotentWrite,
 }
 
 // Invoke routes a call of the KV, Directory or Admin service to the node that serves it. The gRPC

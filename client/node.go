@@ -56,6 +56,8 @@ type node struct {
 
 	answerCount  atomic.Uint64 // responses and refusals received
 	suspectUntil atomic.Pointer[time.Time]
+	// otherClusterID is the cluster that the address has named in its latest REASON_WRONG_NODE refusal, or nil.
+	otherClusterID atomic.Pointer[string]
 	// directProber asks whether the node serves calls, and relayProber whether it can forward them.
 	directProber, relayProber prober
 	// roundTrip estimates the time.Duration of a health check; 0 before the first.
@@ -257,8 +259,11 @@ func (n *node) send(
 		callContext = metadata.AppendToOutgoingContext(ctx, DirectHeader, "1")
 	}
 	remote, wasClusterKnown := peer.Peer{Addr: unsentMarker}, n.settings.clusterID.isKnown()
-	err := connection.Invoke(callContext, method, request, response,
-		append(slices.Clip(options), grpc.Peer(&remote))...)
+	callOptions := append(slices.Clip(options), grpc.Peer(&remote))
+	if _, isPage := response.(*bulkmoverpb.ScanResponse); isPage {
+		callOptions = slices.Insert(callOptions, 0, multiplex.DecodeScanPage)
+	}
+	err := connection.Invoke(callContext, method, request, response, callOptions...)
 	if err == nil {
 		return n.recordOutcome(nil)
 	}
@@ -275,6 +280,8 @@ func (n *node) send(
 			return result
 		}
 		return n.send(ctx, connection, mode, method, request, response, options)
+	case len(refusal.ClusterId) > 0:
+		n.otherClusterID.Store(new(string(refusal.ClusterId)))
 	}
 	// Another cluster's refusal is no answer: to this cluster, the address is unreachable.
 	tcpdial.CloseOutdatedSockets(n.address)

@@ -19,6 +19,9 @@ import (
 // A range has its own name, and the client routes it as it does a partition. Its start never changes, and its owner
 // refuses every key outside its bounds. A stale rangeTable can therefore cause a refusal, but never a wrong answer.
 
+// maxVisitResetCount bounds the merges that one visitRanges passes.
+const maxVisitResetCount = 8
+
 // keyRange is one range of a partition. It ends where the next one starts.
 type keyRange struct {
 	startKey []byte
@@ -65,7 +68,7 @@ func (c *Client) addBoundaries(partition string, startKeys ...[]byte) {
 	table := c.getRangeTable(partition)
 	var added rangeTable
 	for _, key := range startKeys {
-		if !bytes.Equal(table.findRange(partition, key).startKey, key) {
+		if !table.hasBoundary(key) {
 			added = append(added, keyRange{key, messagepb.FormatRangeName(partition, key)})
 		}
 	}
@@ -76,7 +79,31 @@ func (c *Client) addBoundaries(partition string, startKeys ...[]byte) {
 	}
 }
 
-// forgetRanges handles the directory's answer that name does not exist. Its partition has then been dropped.
+// forgetMergedRange records that the range with name has been merged into a lower one.
+func (c *Client) forgetMergedRange(name string) {
+	c.removeBoundary(name)
+	c.partitions.Delete(name)
+}
+
+// removeBoundary sends the keys of the range with name to the next lower one. It keeps the route of name.
+func (c *Client) removeBoundary(name string) {
+	c.rangeMutex.Lock()
+	defer c.rangeMutex.Unlock()
+	partition := messagepb.GetPartitionName(name)
+	table := slices.DeleteFunc(slices.Clone(c.getRangeTable(partition)), func(known keyRange) bool { return known.name == name })
+	if len(table) == 0 {
+		c.rangeTables.Delete(partition)
+	} else {
+		c.rangeTables.Store(partition, table)
+	}
+}
+
+// hasBoundary reports whether key is empty, or the start of a known range.
+func (t rangeTable) hasBoundary(key []byte) bool {
+	return bytes.Equal(t.findRange("", key).startKey, key)
+}
+
+// forgetRanges handles the directory's answer that name does not exist. It has been merged, or its partition dropped.
 func (c *Client) forgetRanges(name string) {
 	c.rangeMutex.Lock()
 	defer c.rangeMutex.Unlock()
@@ -145,9 +172,6 @@ func (c *call) selectRange() bool {
 	}
 	if bytes.Compare(selected.startKey, c.rangeStartKey) > 0 {
 		c.visited = c.visited[:0]
-	} else if c.last.refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
-		// That answer was about the range. The partition can have been created again.
-		c.last = newUnsentOutcome("the ranges of partition %q have changed", c.routedPartition)
 	}
 	c.partition, c.rangeStartKey, c.route, c.next = selected.name, selected.startKey, nil, nil
 	c.request = copyWithPartition(c.request.(proto.Message), selected.name)
@@ -166,8 +190,21 @@ func copyWithPartition[Request proto.Message](request Request, name string) Requ
 }
 
 // recordBounds learns the bounds of the range that has answered the attempt with result, if the answer has them. It makes
-// a refusal retryable if the call's key is in a higher range.
+// a refusal retryable if the call's key is in a higher range. It also follows a merge.
 func (c *call) recordBounds(result *outcome) (isRedirected bool) {
+	isUpperRange := c.routedPartition != "" && c.partition != c.routedPartition
+	if isUpperRange && result.refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+		// A relay has looked the range up. Only a refusal for the lowest one shows that the partition does not exist.
+		c.client.forgetMergedRange(c.partition)
+		result.err = bulkmoverpb.NewUnavailable("the ranges of partition %q have changed", c.routedPartition)
+		result.refusal = bulkmoverpb.GetRefusal(result.err)
+		return false
+	}
+	if isUpperRange && result.refusal.GetIsMerged() {
+		c.client.forgetMergedRange(c.partition)
+		c.offerRouteToLowerRange()
+		return true
+	}
 	bounds := result.refusal.GetRangeBounds()
 	if response, hasBounds := c.response.(interface {
 		GetBounds() *bulkmoverpb.RangeBounds
@@ -175,6 +212,9 @@ func (c *call) recordBounds(result *outcome) (isRedirected bool) {
 		bounds = response.GetBounds()
 	}
 	if bounds == nil || c.routedPartition == "" {
+		return false
+	}
+	if table := c.client.getRangeTable(c.routedPartition); result.err == nil && table.hasBoundary(bounds.StartKey) && table.hasBoundary(bounds.EndKey) {
 		return false
 	}
 	if c.client.addBoundaries(c.routedPartition, bounds.StartKey); len(bounds.EndKey) == 0 {
@@ -193,14 +233,40 @@ func (c *call) recordBounds(result *outcome) (isRedirected bool) {
 	return true
 }
 
+// offerRouteToLowerRange follows the removal of the addressed range's boundary. A merge joins two ranges of one group, so a
+// client needs no directory for the lower one.
+func (c *call) offerRouteToLowerRange() {
+	lower := c.client.getRangeTable(c.routedPartition).findRange(c.routedPartition, c.routingKey)
+	c.client.getPartitionEntry(lower.name).route.CompareAndSwap(nil, &partitionRoute{group: c.route.group})
+}
+
+// skipUnknownRange handles an owner that does not know the addressed range, once a lookup has failed too. An owner reports a
+// merge only while the lower range has those keys, so the call asks that range. Its refusal restores the boundary if that
+// still exists. A call skips only ever lower boundaries, so it cannot alternate between two ranges.
+func (c *call) skipUnknownRange() (isSkipped bool) {
+	latest := c.entry.lookup.Load()
+	if len(c.rangeStartKey) == 0 || latest == nil || !latest.isDone() || latest.result.isAnswered ||
+		c.skippedStartKey != nil && bytes.Compare(c.rangeStartKey, c.skippedStartKey) >= 0 {
+		return false
+	}
+	c.skippedStartKey = c.rangeStartKey
+	c.client.removeBoundary(c.partition)
+	c.offerRouteToLowerRange()
+	return true
+}
+
 // visitRanges calls visit for each range of a partition in key order, with its start. visit must route a call by that key,
-// and return the bounds in its response.
-func visitRanges(visit func(startKey []byte) (*bulkmoverpb.RangeBounds, error)) error {
-	for startKey := []byte(nil); ; {
+// and return the bounds in its response. If a visited range is merged with the next one, it calls reset and starts again.
+func visitRanges(visit func(startKey []byte) (*bulkmoverpb.RangeBounds, error), reset func()) error {
+	for startKey, resetCount := []byte(nil), 0; ; {
 		bounds, err := visit(startKey)
 		switch {
 		case err != nil:
 			return err
+		case !bytes.Equal(bounds.GetStartKey(), startKey) && resetCount < maxVisitResetCount:
+			reset()
+			startKey, resetCount = nil, resetCount+1
+			continue
 		case !bytes.Equal(bounds.GetStartKey(), startKey):
 			return newCallError(bulkmoverpb.NewUnavailable("no range starts at key %.64q any more", startKey), false, nil)
 		case len(bounds.GetEndKey()) == 0:

@@ -55,8 +55,8 @@ func divideByRange[Element any](table rangeTable, elements []Element, getKey fun
 	return slices.Collect(maps.Values(parts))
 }
 
-// hasCrossedBoundary reports whether the call was refused because its keys are in several ranges. A range never grows,
-// and it answers a repeated write from its results, so no attempt of the call has applied or will.
+// hasCrossedBoundary reports whether the call was refused because its keys are in several ranges. A range answers a repeated
+// write from its results, and a merge makes every earlier write ID stale, so no attempt of the call has applied or will.
 func (c *call) hasCrossedBoundary(err error) bool {
 	return err != nil && c.routedPartition != "" && c.last.refusal.GetRangeBounds() != nil
 }

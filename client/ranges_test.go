@@ -78,6 +78,66 @@ func TestWriteKeepsItsIDAcrossSplitWithoutDirectory(t *testing.T) {
 	})
 }
 
+func TestWriteFollowsMergeWithoutDirectory(t *testing.T) {
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t, WithoutRetries())
+		cluster.source.setLeader(0, serveRanges(func(*bulkmoverpb.RangeBounds, any) proto.Message { return nil }))
+		requireSuccess(t, c.Put(newTestContext(t), testPartition, upperKey, nil))
+		cluster.control.stopNodes()
+		cluster.source.setLeader(0, func(_ context.Context, request any) (proto.Message, error) {
+			if name, _ := bulkmoverpb.ValidateRequest(request); name == testPartition {
+				return nil, nil
+			}
+			return nil, bulkmoverpb.ConvertToStatus(&messagepb.RefusalError{
+				Refusal: &bulkmoverpb.Refusal{Reason: bulkmoverpb.Refusal_REASON_MOVED, IsMerged: true},
+			})
+		})
+		requireSuccess(t, c.Put(newTestContext(t), testPartition, upperKey, nil))
+		if table := c.getRangeTable(testPartition); table != nil {
+			t.Fatalf("the client still knows the ranges %v", table)
+		}
+	})
+}
+
+// A follower that relays a call looks the range up itself, and returns the directory's final refusal.
+func TestRangeThatARelayDoesNotFindIsForgotten(t *testing.T) {
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		cluster.source.setLeader(0, serveRanges(func(*bulkmoverpb.RangeBounds, any) proto.Message { return nil }))
+		requireSuccess(t, c.Put(newTestContext(t), testPartition, upperKey, nil))
+		cluster.source.setLeader(0, func(ctx context.Context, request any) (proto.Message, error) {
+			if name, _ := bulkmoverpb.ValidateRequest(request); name == testPartition {
+				return nil, nil
+			}
+			return refuseWith(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil)(ctx, request)
+		})
+		requireSuccess(t, c.Put(newTestContext(t), testPartition, upperKey, nil))
+	})
+}
+
+// The two parts of a split count their positions separately, so the upper one can refuse a later position of the lower one.
+func TestLostAttemptHasNoPositionOfAnotherRange(t *testing.T) {
+	runSimulated(t, func(t *testing.T) {
+		const lowerPosition = 7
+		cluster := startMockCluster(t)
+		c := cluster.newWarmClient(t)
+		serve := serveRanges(func(bounds *bulkmoverpb.RangeBounds, _ any) proto.Message {
+			return &bulkmoverpb.WriteResponse{WritePosition: lowerPosition, Bounds: bounds}
+		})
+		cluster.source.setLeader(0, serve)
+		requireSuccess(t, c.Put(newTestContext(t), testPartition, []byte("a"), nil))
+		cluster.source.setLeader(0, switchAfter(1, failWith(errMockConnectionLost), func(ctx context.Context, request any) (proto.Message, error) {
+			if put := request.(*bulkmoverpb.PutRequest); put.Partition == upperRangeName && put.WriteId.Position == lowerPosition {
+				return nil, bulkmoverpb.NewStaleWriteIDError(testPartition, put.WriteId, 0)
+			}
+			return serve(ctx, request)
+		}))
+		requireSuccess(t, c.Put(newTestContext(t), testPartition, upperKey, nil))
+	})
+}
+
 // lookUpRange is a directory that assigns the lower range to the source, and the upper one to the destination.
 func (m *mockCluster) lookUpRange(_ context.Context, request any) (proto.Message, error) {
 	route := m.source.getRoute(0, 2)

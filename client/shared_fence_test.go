@@ -11,7 +11,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// See journal/bug-shared-writer-reuses-abandoned-fence.md.
+// See journal/bugs/client.md#shared-writer-reuses-abandoned-fence.
 func TestSharedWriterNeverReusesTheFenceOfItsAbandonedBatch(t *testing.T) {
 	runSimulated(t, func(t *testing.T) {
 		cluster := startMockCluster(t)

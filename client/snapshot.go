@@ -40,6 +40,9 @@ func (c *Client) OpenSnapshot(ctx context.Context, partition string) (*Snapshot,
 		}
 		s.ranges = append(s.ranges, opened)
 		return opened.opened.Bounds, nil
+	}, func() {
+		s.Close()
+		s.ranges = nil
 	}); err != nil {
 		s.Close()
 		return nil, err

@@ -155,7 +155,9 @@ func (s *rangeSnapshot) sendOnce(ctx context.Context, method string, request, re
 	} else {
 		err = s.client.invokeNode(ctx, s.opened.NodeAddress, method, request, response, attemptCount)
 	}
-	switch code := status.Code(err); {
+	switch code, refusal := status.Code(err), bulkmoverpb.GetRefusal(err); {
+	case messagepb.IsRangeName(s.name) && (refusal.GetIsMerged() || refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND):
+		return s.newLostError("one of its ranges has been merged or dropped")
 	case code == codes.Unimplemented && !isRelayed:
 		return s.newLostError("its node has restarted with an earlier release")
 	case code == codes.Unimplemented:

@@ -79,6 +79,18 @@ func TestUnreachableSnapshotNodeIsRelayedAndThenLost(t *testing.T) {
 	})
 }
 
+func TestRelayedSnapshotOfAMergedRangeIsLost(t *testing.T) {
+	runSimulated(t, func(t *testing.T) {
+		cluster := startMockCluster(t)
+		snapshot := openTestSnapshot(t, cluster, cluster.destination.nodes[0])
+		snapshot.ranges[0].name = upperRangeName
+		cluster.destination.stopNodes()
+		cluster.control.setLeader(0, refuseWith(bulkmoverpb.Refusal_REASON_NOT_FOUND, nil))
+		_, err := snapshot.Scan(newTestContext(t), &bulkmoverpb.ScanRequest{})
+		requireErrorWithText(t, err, ErrSnapshotLost, "has been merged")
+	})
+}
+
 func TestOpenSnapshotAtEarlierReleaseNamesNextStep(t *testing.T) {
 	runSimulated(t, func(t *testing.T) {
 		cluster := startMockCluster(t)

@@ -16,7 +16,7 @@ const (
 )
 
 // attemptWithinLimit is attempt, after a call to a partition has passed its throttle, and a write has waited for target's
-// write limit. It sends nothing, and sets isRerouted, if the partition's route or preferred node changed during that wait.
+// write limit. It sends nothing, and sets isRerouted, if its range, route or preferred node changed during that wait.
 func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *node) (result outcome, isRerouted bool) {
 	if c.partition == "" {
 		return c.attempt(ctx, owner, target), false
@@ -33,7 +33,9 @@ func (c *call) attemptWithinLimit(ctx context.Context, owner *group, target *nod
 	if reservation == nil {
 		return target.queueFull, false
 	}
-	if reservation.HasWaited() && (c.entry.route.Load() != c.route || owner.selectNode() != target) {
+	// A response's bounds are recorded before its position. A position from after a split of the key is therefore never sent.
+	c.updateWriteID()
+	if reservation.HasWaited() && (c.entry.route.Load() != c.route || owner.selectNode() != target) || c.selectRange() {
 		reservation.Release(false)
 		return outcome{}, true
 	}

@@ -41,6 +41,28 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} has had a member down or lagging for 30 minutes."}
 
+      - alert: BulkmoverNodeNotReplaced
+        expr: max by (cluster_id, registered_group) (bulkmover_registered_group_waits_for_spare) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No spare replaces a dead node of group {{ $labels.registered_group }}; status gives the reason."}
+
+      # It fires for the zones that have had a spare in the last week.
+      - alert: BulkmoverNoSpareLeft
+        expr: |
+          (max by (cluster_id, spare_zone) (max_over_time(bulkmover_available_spares[7d])) > 0
+            unless on (cluster_id, spare_zone) bulkmover_available_spares > 0)
+            and on (cluster_id) bulkmover_available_spares
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "No spare is left{{ with $labels.spare_zone }} in zone {{ . }}{{ end }}."}
+
+      - alert: BulkmoverZoneViolation
+        expr: max by (cluster_id, registered_group, critical_zone) (bulkmover_registered_group_critical_zone) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.registered_group }} loses its majority if zone {{ $labels.critical_zone }} fails."}
+
       - alert: BulkmoverNodeSlow
         # The reason can change while a node stays slow, and one short recovery does not end the alert.
         expr: avg_over_time((sum without (reason) (bulkmover_slow))[15m:30s]) > 0.8

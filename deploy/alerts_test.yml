@@ -247,3 +247,33 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, cluster_id: a, group: "1"}
             exp_annotations: {summary: A node of group 1 uses over 80% of its cores.}
+
+  # The last spare of zone a joins a group after 5 minutes, and node 2 then leads the control group. Cluster "none" has
+  # never had a spare.
+  - interval: 1m
+    input_series:
+      - {series: 'bulkmover_available_spares{cluster_id="none", node="1"}', values: 0x40}
+      - {series: 'bulkmover_registered_group_critical_zone{cluster_id="none", registered_group="1"}', values: 0x40}
+      - {series: 'bulkmover_available_spares{cluster_id="a", node="1", spare_zone="a"}', values: 1x4 stale}
+      - {series: 'bulkmover_available_spares{cluster_id="a", node="1", spare_zone="b"}', values: 1x4 stale}
+      - {series: 'bulkmover_available_spares{cluster_id="a", node="2", spare_zone="b"}', values: _x5 1x35}
+      - {series: 'bulkmover_registered_group_waits_for_spare{cluster_id="a", registered_group="1"}', values: 0x40}
+      - {series: 'bulkmover_registered_group_waits_for_spare{cluster_id="a", registered_group="2"}', values: 0x19 1x20}
+      - {series: 'bulkmover_registered_group_critical_zone{cluster_id="a", registered_group="2", critical_zone="b"}', values: 1x40}
+    alert_rule_test:
+      - {alertname: BulkmoverNoSpareLeft, eval_time: 19m}
+      - alertname: BulkmoverNoSpareLeft
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: a, spare_zone: a}
+            exp_annotations: {summary: No spare is left in zone a.}
+      - alertname: BulkmoverNodeNotReplaced
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: a, registered_group: "2"}
+            exp_annotations: {summary: No spare replaces a dead node of group 2; status gives the reason.}
+      - alertname: BulkmoverZoneViolation
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: a, registered_group: "2", critical_zone: b}
+            exp_annotations: {summary: Group 2 loses its majority if zone b fails.}

@@ -59,6 +59,9 @@ func (s peerService) Propose(ctx context.Context, command *clusterpb.Command) (*
 	if _, canSplit := s.config.Storage.(SplittingStorage); !canSplit && command.GetSplitPartition() != nil {
 		return nil, messagepb.NewInvalid("%v", errCannotSplit)
 	}
+	if storage, canMerge := s.config.Storage.(MergingStorage); command.GetMergePartitions() != nil && (!canMerge || !storage.CanMerge()) {
+		return nil, messagepb.NewInvalid("%v", errCannotMerge)
+	}
 	result, err := s.config.Group.Propose(ctx, command)
 	return &clusterpb.ProposeResponse{
 		Index: result.Index, StoreId: result.StoreID, StoreLastIndex: result.StoreLastIndex,
@@ -157,6 +160,9 @@ func (s peerService) WatchStore(
 	}
 	if request.RequestsDigestScan && report.State != nil {
 		local.requestedScanIndex.Store(report.State.Summary.ProvisionalIndex)
+	}
+	if request.RequestedPreparation != clusterpb.Preparation_PREPARATION_NONE && local != nil && catalog.IsOwned(report.Partition) {
+		report.PreparationStatus = local.requestPreparation(request.RequestedPreparation)
 	}
 	if request.WaitMs == 0 || report.State.GetAppliedIndex() > request.AfterIndex {
 		return report, nil

@@ -74,6 +74,8 @@ func (c *StoreReplica) applyCommand(store Store, entry storemachine.Entry) error
 		return c.applyIngest(store, entry.Index, kind.Ingest)
 	case *clusterpb.Command_SplitPartition:
 		return c.applySplit(store, entry.Index, kind.SplitPartition)
+	case *clusterpb.Command_MergePartitions:
+		return c.applyMerge(store, entry.Index)
 	case *clusterpb.Command_AdjustDigest:
 		return c.applyAdjustDigest(store, entry.Index, kind.AdjustDigest)
 	case *clusterpb.Command_VerifyPartition:

@@ -48,7 +48,7 @@ func TestAppliedFileIsKeptOnlyUntilEveryPeerHasAppliedIt(t *testing.T) {
 		if _, isWatch := call.Request.(*clusterpb.WatchStoreRequest); !isWatch {
 			return nil, errors.ErrUnsupported
 		}
-		state := &clusterpb.StoreState{AppliedIndex: ingestIndex}
+		state := &clusterpb.StoreState{AppliedIndex: ingestIndex + 1}
 		if call.Address.GetNodeID() == slowNodeID {
 			state.AppliedIndex = slowIndex.Load()
 			slowCallCount.Add(1)
@@ -56,7 +56,7 @@ func TestAppliedFileIsKeptOnlyUntilEveryPeerHasAppliedIt(t *testing.T) {
 		return &clusterpb.StoreReport{State: state}, nil
 	}
 	slowIndex.Store(ingestIndex - 1)
-	replica.Apply(move.Entry{Index: ingestIndex}) // A report from beyond the catalog would be ignored.
+	replica.Apply(move.Entry{Index: ingestIndex + 1}) // A report from beyond the catalog would be ignored.
 	startRun(t, replica, replayingGroup{})
 	changes, content := exportStagedChanges(t, config.Storage.(storage).Engine)
 	open := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }
@@ -68,6 +68,13 @@ func TestAppliedFileIsKeptOnlyUntilEveryPeerHasAppliedIt(t *testing.T) {
 		Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{Transfer: &clusterpb.Transfer{Changes: changes}}},
 	}})
 	waitUntil(t, "a second check of the peers", func() bool { return slowCallCount.Load() >= 2 })
+	// The slow peer stays one command behind.
+	replica.Enqueue(testStoreID, storemachine.Entry{Index: ingestIndex + 1, Command: &clusterpb.Command{
+		Kind: &clusterpb.Command_Ingest{Ingest: &clusterpb.Ingest{Transfer: &clusterpb.Transfer{}}},
+	}})
+	waitUntil(t, "the next command is applied", func() bool { return replica.GetCopy(testStoreID).HasApplied(ingestIndex + 1) })
+	callCount := slowCallCount.Load()
+	waitUntil(t, "two more checks", func() bool { return slowCallCount.Load() >= callCount+2 })
 	if !area.Has(testStoreID, changes.File) {
 		t.Fatal("the file is deleted although a peer lacks it")
 	}

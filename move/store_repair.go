@@ -12,14 +12,10 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
-	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/repair"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
-
-// missingFileWarningDelay exceeds the ordinary wait for a file that a peer is still downloading.
-const missingFileWarningDelay = 10 * time.Second
 
 func (c *StoreReplica) stopServing() {
 	c.isRepairing.Store(true)
@@ -90,44 +86,6 @@ func (c *StoreReplica) describeLocal() repair.Local {
 func (c *StoreReplica) getRepairConfig() repair.Config {
 	config := &c.replica.config
 	return repair.Config{Address: config.Address, StoreID: c.id, MaxChunkBytes: config.Mover.MaxChunkBytes}
-}
-
-// fetchMissingFile tries once to get a file that ingest, the command at index, needs.
-func (c *StoreReplica) fetchMissingFile(index uint64, ingest *clusterpb.Ingest, file *clusterpb.File) error {
-	latest := c.latestFileWait.Load()
-	if latest == nil || latest.index != index {
-		latest = &fileWait{index: index, startedAt: time.Now()}
-		c.latestFileWait.Store(latest)
-	}
-	isOverdue := time.Since(latest.startedAt) >= missingFileWarningDelay
-	if isOverdue && !latest.isLogged.Swap(true) {
-		c.logger.Warn("the store is waiting for a file of a move that no live peer has or has applied", "index", index)
-	}
-	c.isWaitingForFile.Store(true)
-	c.changed.Broadcast()
-	fetch := &repair.Fetch{
-		Calls: transfer.NewCalls(time.Now()), Config: c.getRepairConfig(), Peers: c.replica.GetPeers().ListAddresses(),
-		Index: index, Ingest: ingest, File: file,
-	}
-	// A move continues without a replica whose disk is low, and would fill that disk through these fetches. Such a replica
-	// repairs later from a peer that has applied the file. It uses its margin only for a file that none can apply.
-	execute := func(ctx context.Context, call transfer.Call) (proto.Message, error) {
-		if request, isLocal := call.Request.(*clusterpb.StageFileRequest); isLocal {
-			if err := c.replica.config.Storage.CheckSpaceForStaging(request.Priority); err != nil && !isOverdue {
-				return nil, err
-			}
-			return nil, c.replica.config.Bulk.StageFile(ctx, request, new(atomic.Uint64))
-		}
-		return c.replica.CallPeer(ctx, call)
-	}
-	if err := transfer.Run(c.ctx, fetch.Calls, execute, fetch.Step); err != nil || fetch.IsStaged {
-		return err
-	}
-	if fetch.NeedsRepair {
-		c.dropCommands(index)
-		return nil
-	}
-	return notify.Sleep(c.ctx, repair.FetchRetryInterval)
 }
 
 // newRepairExecutor returns the executor of one repair. It logs the first download that fails for lack of disk space.

@@ -13,6 +13,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/mover"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -59,7 +60,8 @@ type StoreReplica struct {
 	usable                        atomic.Pointer[usablePeriod]
 	isRepairing, isWaitingForFile atomic.Bool
 	// isFailing is true from a failed step, as on a full disk, until the copy advances or is idle.
-	isFailing atomic.Bool
+	isFailing    atomic.Bool
+	blockedTimer mover.BlockedTimer
 	// isDisputed mirrors the machine's IsDisputed.
 	isDisputed atomic.Bool
 	// pendingTask is nil unless RunTask is waiting for run's goroutine.
@@ -81,8 +83,11 @@ type StoreReplica struct {
 	// appliedFileCount is the number of files that the copy has marked as applied. expiredFileCount is how many of them
 	// runFileExpiry has dealt with.
 	appliedFileCount, expiredFileCount atomic.Uint64
+	// expiryPoints holds those that a peer has not reached, oldest first. Only expireAppliedFiles uses it.
+	expiryPoints []expiryPoint
 	// latestFileWait is nil until a file has been missing.
 	latestFileWait atomic.Pointer[fileWait]
+	prefetches     prefetches
 	// repairExportedAt is the time of the latest export for a peer's repair, or nil.
 	repairExportedAt atomic.Pointer[time.Time]
 	// mayHaveClone is true until useClone has looked for the store's latest clone.
@@ -91,6 +96,8 @@ type StoreReplica struct {
 	parentLaggingSince time.Time
 	// requestedScanIndex is the provisional index of the latest summary whose correction the leader has requested.
 	requestedScanIndex atomic.Uint64
+	// preparation is nil unless a split or a merge of the store is being prepared.
+	preparation atomic.Pointer[runningPreparation]
 
 	mutex sync.Mutex
 	// machine decides every step. Only withMachine uses it.
@@ -182,6 +189,7 @@ func (c *StoreReplica) FillReport(request *clusterpb.WatchStoreRequest, report *
 	}
 	// A copy that the damage stops waits for the file that replaces the table.
 	report.WaitingForFile = report.WaitingForFile || report.HasDamagedTable && c.isFailing.Load()
+	c.blockedTimer.FillReport(time.Now(), report)
 }
 
 // isFoundDamaged reports whether store, which is open, or a read of it has found that it must be replaced.
@@ -304,6 +312,7 @@ func (c *StoreReplica) run() {
 		}
 	}
 	c.usable.Store(nil)
+	c.prefetches.running.Wait()
 	c.dropCommands(math.MaxUint64)
 	c.changed.Broadcast()
 	c.cloneIfRemoved()
@@ -414,6 +423,7 @@ func (c *StoreReplica) openStore() error {
 }
 
 func (c *StoreReplica) closeStore() {
+	c.endPreparation()
 	c.closeSnapshots()
 	if store := c.store.Swap(nil); store != nil {
 		if err := (*store).Close(); err != nil {

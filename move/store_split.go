@@ -82,6 +82,9 @@ func (c *StoreReplica) narrowStore(store Store, splitIndex uint64, update func(*
 
 func (c *StoreReplica) applySplit(store Store, index uint64, split *clusterpb.SplitPartition) error {
 	startedAt := time.Now()
+	if prepared := c.takePreparation(clusterpb.Preparation_PREPARATION_SPLIT, c.usable.Load()); prepared != nil {
+		defer prepared.Close()
+	}
 	err := c.narrowStore(store, index, func(state *clusterpb.StoreState) error {
 		return storemachine.ApplySplit(state, c.id, index, split)
 	})

@@ -65,7 +65,7 @@ func (r *Replica) runTerm(ctx context.Context, leadership Leadership) {
 			for _, id := range current.ListUnfinishedMoves() {
 				startOnce(id, func() { r.runMover(ctx, id) })
 			}
-			if len(current.GetProvisionalStores()) > 0 {
+			if current.NeedsDivider() {
 				startOnce(0, func() { r.runDivider(ctx) })
 			}
 			for _, name := range current.ListPartitions(catalog.Incoming) {

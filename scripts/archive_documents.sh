@@ -6,5 +6,7 @@ shopt -s globstar nullglob
 
 output_directory=$(cd "$1" && pwd)
 cd "$(dirname "$0")/.."
-tar -c README.md CHANGELOG.md LICENSE* docs deploy examples journal api/**/*.proto move/**/*.proto |
+tar -c --exclude journal/bugs README.md CHANGELOG.md LICENSE* docs deploy examples journal api/**/*.proto move/**/*.proto |
   tar -x -C "$output_directory"
+# The bug notes stay in the repository, so a link to one keeps only its text.
+sed -i -E 's#\[([^]]*)\]\(bugs/[^)]*\)#\1#g' "$output_directory"/journal/*.md

@@ -208,36 +208,40 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Admin_GetStatus_FullMethodName         = "/bulkmover.v1.Admin/GetStatus"
-	Admin_GetSequenceNumber_FullMethodName = "/bulkmover.v1.Admin/GetSequenceNumber"
-	Admin_FinalizeUpgrade_FullMethodName   = "/bulkmover.v1.Admin/FinalizeUpgrade"
-	Admin_CreatePartition_FullMethodName   = "/bulkmover.v1.Admin/CreatePartition"
-	Admin_GetPartition_FullMethodName      = "/bulkmover.v1.Admin/GetPartition"
-	Admin_ListPartitions_FullMethodName    = "/bulkmover.v1.Admin/ListPartitions"
-	Admin_DropPartition_FullMethodName     = "/bulkmover.v1.Admin/DropPartition"
-	Admin_DiscardCopy_FullMethodName       = "/bulkmover.v1.Admin/DiscardCopy"
-	Admin_VerifyPartition_FullMethodName   = "/bulkmover.v1.Admin/VerifyPartition"
-	Admin_SetAtomicPrefix_FullMethodName   = "/bulkmover.v1.Admin/SetAtomicPrefix"
-	Admin_SampleKeys_FullMethodName        = "/bulkmover.v1.Admin/SampleKeys"
-	Admin_PlanSplit_FullMethodName         = "/bulkmover.v1.Admin/PlanSplit"
-	Admin_SplitPartition_FullMethodName    = "/bulkmover.v1.Admin/SplitPartition"
-	Admin_BeginRestore_FullMethodName      = "/bulkmover.v1.Admin/BeginRestore"
-	Admin_UpdateRestore_FullMethodName     = "/bulkmover.v1.Admin/UpdateRestore"
-	Admin_RecordBackup_FullMethodName      = "/bulkmover.v1.Admin/RecordBackup"
-	Admin_StartMove_FullMethodName         = "/bulkmover.v1.Admin/StartMove"
-	Admin_StartRangeMove_FullMethodName    = "/bulkmover.v1.Admin/StartRangeMove"
-	Admin_GetMove_FullMethodName           = "/bulkmover.v1.Admin/GetMove"
-	Admin_ListMoves_FullMethodName         = "/bulkmover.v1.Admin/ListMoves"
-	Admin_UpdateMove_FullMethodName        = "/bulkmover.v1.Admin/UpdateMove"
-	Admin_CancelMove_FullMethodName        = "/bulkmover.v1.Admin/CancelMove"
-	Admin_AddGroup_FullMethodName          = "/bulkmover.v1.Admin/AddGroup"
-	Admin_SetGroupDraining_FullMethodName  = "/bulkmover.v1.Admin/SetGroupDraining"
-	Admin_RemoveGroup_FullMethodName       = "/bulkmover.v1.Admin/RemoveGroup"
-	Admin_AcceptRestore_FullMethodName     = "/bulkmover.v1.Admin/AcceptRestore"
-	Admin_RebuildGroup_FullMethodName      = "/bulkmover.v1.Admin/RebuildGroup"
-	Admin_ReplaceNode_FullMethodName       = "/bulkmover.v1.Admin/ReplaceNode"
-	Admin_RemoveNode_FullMethodName        = "/bulkmover.v1.Admin/RemoveNode"
-	Admin_TransferLeader_FullMethodName    = "/bulkmover.v1.Admin/TransferLeader"
+	Admin_GetStatus_FullMethodName           = "/bulkmover.v1.Admin/GetStatus"
+	Admin_GetSequenceNumber_FullMethodName   = "/bulkmover.v1.Admin/GetSequenceNumber"
+	Admin_FinalizeUpgrade_FullMethodName     = "/bulkmover.v1.Admin/FinalizeUpgrade"
+	Admin_CreatePartition_FullMethodName     = "/bulkmover.v1.Admin/CreatePartition"
+	Admin_GetPartition_FullMethodName        = "/bulkmover.v1.Admin/GetPartition"
+	Admin_ListPartitions_FullMethodName      = "/bulkmover.v1.Admin/ListPartitions"
+	Admin_DropPartition_FullMethodName       = "/bulkmover.v1.Admin/DropPartition"
+	Admin_DiscardCopy_FullMethodName         = "/bulkmover.v1.Admin/DiscardCopy"
+	Admin_VerifyPartition_FullMethodName     = "/bulkmover.v1.Admin/VerifyPartition"
+	Admin_SetAtomicPrefix_FullMethodName     = "/bulkmover.v1.Admin/SetAtomicPrefix"
+	Admin_SampleKeys_FullMethodName          = "/bulkmover.v1.Admin/SampleKeys"
+	Admin_PlanSplit_FullMethodName           = "/bulkmover.v1.Admin/PlanSplit"
+	Admin_SplitPartition_FullMethodName      = "/bulkmover.v1.Admin/SplitPartition"
+	Admin_MergePartition_FullMethodName      = "/bulkmover.v1.Admin/MergePartition"
+	Admin_BeginRestore_FullMethodName        = "/bulkmover.v1.Admin/BeginRestore"
+	Admin_UpdateRestore_FullMethodName       = "/bulkmover.v1.Admin/UpdateRestore"
+	Admin_RecordBackup_FullMethodName        = "/bulkmover.v1.Admin/RecordBackup"
+	Admin_StartMove_FullMethodName           = "/bulkmover.v1.Admin/StartMove"
+	Admin_StartRangeMove_FullMethodName      = "/bulkmover.v1.Admin/StartRangeMove"
+	Admin_GetMove_FullMethodName             = "/bulkmover.v1.Admin/GetMove"
+	Admin_ListMoves_FullMethodName           = "/bulkmover.v1.Admin/ListMoves"
+	Admin_UpdateMove_FullMethodName          = "/bulkmover.v1.Admin/UpdateMove"
+	Admin_CancelMove_FullMethodName          = "/bulkmover.v1.Admin/CancelMove"
+	Admin_GetBalancerStatus_FullMethodName   = "/bulkmover.v1.Admin/GetBalancerStatus"
+	Admin_UpdateBalancer_FullMethodName      = "/bulkmover.v1.Admin/UpdateBalancer"
+	Admin_AddGroup_FullMethodName            = "/bulkmover.v1.Admin/AddGroup"
+	Admin_SetGroupDraining_FullMethodName    = "/bulkmover.v1.Admin/SetGroupDraining"
+	Admin_RemoveGroup_FullMethodName         = "/bulkmover.v1.Admin/RemoveGroup"
+	Admin_AcceptRestore_FullMethodName       = "/bulkmover.v1.Admin/AcceptRestore"
+	Admin_RebuildGroup_FullMethodName        = "/bulkmover.v1.Admin/RebuildGroup"
+	Admin_RebuildControlGroup_FullMethodName = "/bulkmover.v1.Admin/RebuildControlGroup"
+	Admin_ReplaceNode_FullMethodName         = "/bulkmover.v1.Admin/ReplaceNode"
+	Admin_RemoveNode_FullMethodName          = "/bulkmover.v1.Admin/RemoveNode"
+	Admin_TransferLeader_FullMethodName      = "/bulkmover.v1.Admin/TransferLeader"
 )
 
 // AdminClient is the client API for Admin service.
@@ -267,6 +271,9 @@ type AdminClient interface {
 	PlanSplit(ctx context.Context, in *messagepb.PlanSplitRequest, opts ...grpc.CallOption) (*messagepb.SplitPlan, error)
 	// SplitPartition makes a range start at a key, in the group that has the key. It succeeds if one starts there already.
 	SplitPartition(ctx context.Context, in *messagepb.SplitPartitionRequest, opts ...grpc.CallOption) (*Partition, error)
+	// MergePartition joins the two ranges that meet at a key, which must be in one group. It succeeds if no range starts there.
+	// It returns once each replica has copied the upper range. A merge that has begun continues without its caller.
+	MergePartition(ctx context.Context, in *messagepb.MergePartitionRequest, opts ...grpc.CallOption) (*Partition, error)
 	// BeginRestore reserves a name for a partition whose records the caller then copies into its group. It returns the
 	// unfinished restore of the same content, if there is one.
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Restore, error)
@@ -281,6 +288,10 @@ type AdminClient interface {
 	ListMoves(ctx context.Context, in *ListMovesRequest, opts ...grpc.CallOption) (*ListMovesResponse, error)
 	UpdateMove(ctx context.Context, in *UpdateMoveRequest, opts ...grpc.CallOption) (*Move, error)
 	CancelMove(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*Move, error)
+	// GetBalancerStatus also says what a disabled balancer would do.
+	GetBalancerStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*messagepb.BalancerStatus, error)
+	// UpdateBalancer returns the new settings. No action starts under the earlier ones after that.
+	UpdateBalancer(ctx context.Context, in *messagepb.UpdateBalancerRequest, opts ...grpc.CallOption) (*messagepb.BalancerSettings, error)
 	AddGroup(ctx context.Context, in *AddGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	// SetGroupDraining sets GroupStatus.draining. It starts no move.
 	SetGroupDraining(ctx context.Context, in *SetGroupDrainingRequest, opts ...grpc.CallOption) (*GroupStatus, error)
@@ -292,6 +303,9 @@ type AdminClient interface {
 	// RebuildGroup lets the voters of a data group, which must be running with empty disks, form it again without its
 	// partitions. The group's earlier disks then count as old, and serve only after AcceptRestore.
 	RebuildGroup(ctx context.Context, in *RebuildGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error)
+	// RebuildControlGroup replaces a lost or old directory by what the data groups' catalogs hold. No earlier control group
+	// works again. A repeated call continues the rebuild, or returns the report of the completed one.
+	RebuildControlGroup(ctx context.Context, in *messagepb.RebuildControlGroupRequest, opts ...grpc.CallOption) (*messagepb.ControlRebuildReport, error)
 	ReplaceNode(ctx context.Context, in *ReplaceNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*GroupStatus, error)
@@ -435,6 +449,16 @@ func (c *adminClient) SplitPartition(ctx context.Context, in *messagepb.SplitPar
 	return out, nil
 }
 
+func (c *adminClient) MergePartition(ctx context.Context, in *messagepb.MergePartitionRequest, opts ...grpc.CallOption) (*Partition, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Partition)
+	err := c.cc.Invoke(ctx, Admin_MergePartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Restore, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Restore)
@@ -525,6 +549,26 @@ func (c *adminClient) CancelMove(ctx context.Context, in *MoveRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) GetBalancerStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*messagepb.BalancerStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(messagepb.BalancerStatus)
+	err := c.cc.Invoke(ctx, Admin_GetBalancerStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) UpdateBalancer(ctx context.Context, in *messagepb.UpdateBalancerRequest, opts ...grpc.CallOption) (*messagepb.BalancerSettings, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(messagepb.BalancerSettings)
+	err := c.cc.Invoke(ctx, Admin_UpdateBalancer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) AddGroup(ctx context.Context, in *AddGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GroupStatus)
@@ -569,6 +613,16 @@ func (c *adminClient) RebuildGroup(ctx context.Context, in *RebuildGroupRequest,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GroupStatus)
 	err := c.cc.Invoke(ctx, Admin_RebuildGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RebuildControlGroup(ctx context.Context, in *messagepb.RebuildControlGroupRequest, opts ...grpc.CallOption) (*messagepb.ControlRebuildReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(messagepb.ControlRebuildReport)
+	err := c.cc.Invoke(ctx, Admin_RebuildControlGroup_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -632,6 +686,9 @@ type AdminServer interface {
 	PlanSplit(context.Context, *messagepb.PlanSplitRequest) (*messagepb.SplitPlan, error)
 	// SplitPartition makes a range start at a key, in the group that has the key. It succeeds if one starts there already.
 	SplitPartition(context.Context, *messagepb.SplitPartitionRequest) (*Partition, error)
+	// MergePartition joins the two ranges that meet at a key, which must be in one group. It succeeds if no range starts there.
+	// It returns once each replica has copied the upper range. A merge that has begun continues without its caller.
+	MergePartition(context.Context, *messagepb.MergePartitionRequest) (*Partition, error)
 	// BeginRestore reserves a name for a partition whose records the caller then copies into its group. It returns the
 	// unfinished restore of the same content, if there is one.
 	BeginRestore(context.Context, *BeginRestoreRequest) (*Restore, error)
@@ -646,6 +703,10 @@ type AdminServer interface {
 	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
 	UpdateMove(context.Context, *UpdateMoveRequest) (*Move, error)
 	CancelMove(context.Context, *MoveRequest) (*Move, error)
+	// GetBalancerStatus also says what a disabled balancer would do.
+	GetBalancerStatus(context.Context, *Empty) (*messagepb.BalancerStatus, error)
+	// UpdateBalancer returns the new settings. No action starts under the earlier ones after that.
+	UpdateBalancer(context.Context, *messagepb.UpdateBalancerRequest) (*messagepb.BalancerSettings, error)
 	AddGroup(context.Context, *AddGroupRequest) (*GroupStatus, error)
 	// SetGroupDraining sets GroupStatus.draining. It starts no move.
 	SetGroupDraining(context.Context, *SetGroupDrainingRequest) (*GroupStatus, error)
@@ -657,6 +718,9 @@ type AdminServer interface {
 	// RebuildGroup lets the voters of a data group, which must be running with empty disks, form it again without its
 	// partitions. The group's earlier disks then count as old, and serve only after AcceptRestore.
 	RebuildGroup(context.Context, *RebuildGroupRequest) (*GroupStatus, error)
+	// RebuildControlGroup replaces a lost or old directory by what the data groups' catalogs hold. No earlier control group
+	// works again. A repeated call continues the rebuild, or returns the report of the completed one.
+	RebuildControlGroup(context.Context, *messagepb.RebuildControlGroupRequest) (*messagepb.ControlRebuildReport, error)
 	ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error)
 	RemoveNode(context.Context, *RemoveNodeRequest) (*GroupStatus, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*GroupStatus, error)
@@ -709,6 +773,9 @@ func (UnimplementedAdminServer) PlanSplit(context.Context, *messagepb.PlanSplitR
 func (UnimplementedAdminServer) SplitPartition(context.Context, *messagepb.SplitPartitionRequest) (*Partition, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitPartition not implemented")
 }
+func (UnimplementedAdminServer) MergePartition(context.Context, *messagepb.MergePartitionRequest) (*Partition, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergePartition not implemented")
+}
 func (UnimplementedAdminServer) BeginRestore(context.Context, *BeginRestoreRequest) (*Restore, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginRestore not implemented")
 }
@@ -736,6 +803,12 @@ func (UnimplementedAdminServer) UpdateMove(context.Context, *UpdateMoveRequest) 
 func (UnimplementedAdminServer) CancelMove(context.Context, *MoveRequest) (*Move, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelMove not implemented")
 }
+func (UnimplementedAdminServer) GetBalancerStatus(context.Context, *Empty) (*messagepb.BalancerStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBalancerStatus not implemented")
+}
+func (UnimplementedAdminServer) UpdateBalancer(context.Context, *messagepb.UpdateBalancerRequest) (*messagepb.BalancerSettings, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateBalancer not implemented")
+}
 func (UnimplementedAdminServer) AddGroup(context.Context, *AddGroupRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddGroup not implemented")
 }
@@ -750,6 +823,9 @@ func (UnimplementedAdminServer) AcceptRestore(context.Context, *AcceptRestoreReq
 }
 func (UnimplementedAdminServer) RebuildGroup(context.Context, *RebuildGroupRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method RebuildGroup not implemented")
+}
+func (UnimplementedAdminServer) RebuildControlGroup(context.Context, *messagepb.RebuildControlGroupRequest) (*messagepb.ControlRebuildReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method RebuildControlGroup not implemented")
 }
 func (UnimplementedAdminServer) ReplaceNode(context.Context, *ReplaceNodeRequest) (*GroupStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplaceNode not implemented")
@@ -1015,6 +1091,24 @@ func _Admin_SplitPartition_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_MergePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.MergePartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).MergePartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_MergePartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).MergePartition(ctx, req.(*messagepb.MergePartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_BeginRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BeginRestoreRequest)
 	if err := dec(in); err != nil {
@@ -1177,6 +1271,42 @@ func _Admin_CancelMove_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetBalancerStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetBalancerStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetBalancerStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetBalancerStatus(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_UpdateBalancer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.UpdateBalancerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).UpdateBalancer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_UpdateBalancer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).UpdateBalancer(ctx, req.(*messagepb.UpdateBalancerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_AddGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddGroupRequest)
 	if err := dec(in); err != nil {
@@ -1263,6 +1393,24 @@ func _Admin_RebuildGroup_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).RebuildGroup(ctx, req.(*RebuildGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RebuildControlGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(messagepb.RebuildControlGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RebuildControlGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RebuildControlGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RebuildControlGroup(ctx, req.(*messagepb.RebuildControlGroupRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1381,6 +1529,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_SplitPartition_Handler,
 		},
 		{
+			MethodName: "MergePartition",
+			Handler:    _Admin_MergePartition_Handler,
+		},
+		{
 			MethodName: "BeginRestore",
 			Handler:    _Admin_BeginRestore_Handler,
 		},
@@ -1417,6 +1569,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_CancelMove_Handler,
 		},
 		{
+			MethodName: "GetBalancerStatus",
+			Handler:    _Admin_GetBalancerStatus_Handler,
+		},
+		{
+			MethodName: "UpdateBalancer",
+			Handler:    _Admin_UpdateBalancer_Handler,
+		},
+		{
 			MethodName: "AddGroup",
 			Handler:    _Admin_AddGroup_Handler,
 		},
@@ -1435,6 +1595,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RebuildGroup",
 			Handler:    _Admin_RebuildGroup_Handler,
+		},
+		{
+			MethodName: "RebuildControlGroup",
+			Handler:    _Admin_RebuildControlGroup_Handler,
 		},
 		{
 			MethodName: "ReplaceNode",

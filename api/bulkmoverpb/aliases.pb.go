@@ -55,6 +55,7 @@ type GetSequenceNumberResponse = messagepb.GetSequenceNumberResponse
 type LookupRequest = messagepb.LookupRequest
 type GetStatusRequest = messagepb.GetStatusRequest
 type ClusterStatus = messagepb.ClusterStatus
+type SpareStatus = messagepb.SpareStatus
 type UpgradeBlocker = messagepb.UpgradeBlocker
 type FinalizeUpgradeRequest = messagepb.FinalizeUpgradeRequest
 type FinalizeUpgradeResponse = messagepb.FinalizeUpgradeResponse
@@ -101,6 +102,53 @@ type GroupInventory_OwnedPartition = messagepb.GroupInventory_OwnedPartition
 type GroupRegistry_NodeList = messagepb.GroupRegistry_NodeList
 type Verification_Replica = messagepb.Verification_Replica
 type MoveProgress_Replica = messagepb.MoveProgress_Replica
+
+// Symbols defined in public import of bulkmoverpb/control_rebuild.proto.
+
+type ControlRebuildReport_Group_State = messagepb.ControlRebuildReport_Group_State
+
+const ControlRebuildReport_Group_STATE_ADOPTED = messagepb.ControlRebuildReport_Group_STATE_ADOPTED
+const ControlRebuildReport_Group_STATE_LOST = messagepb.ControlRebuildReport_Group_STATE_LOST
+const ControlRebuildReport_Group_STATE_AWAITED = messagepb.ControlRebuildReport_Group_STATE_AWAITED
+
+var ControlRebuildReport_Group_State_name = messagepb.ControlRebuildReport_Group_State_name
+var ControlRebuildReport_Group_State_value = messagepb.ControlRebuildReport_Group_State_value
+
+type ControlRebuildReport_Finding_Kind = messagepb.ControlRebuildReport_Finding_Kind
+
+const ControlRebuildReport_Finding_KIND_UNSPECIFIED = messagepb.ControlRebuildReport_Finding_KIND_UNSPECIFIED
+const ControlRebuildReport_Finding_KIND_MISSING_RANGE = messagepb.ControlRebuildReport_Finding_KIND_MISSING_RANGE
+const ControlRebuildReport_Finding_KIND_QUARANTINED_COPY = messagepb.ControlRebuildReport_Finding_KIND_QUARANTINED_COPY
+const ControlRebuildReport_Finding_KIND_ENDED_RESTORE = messagepb.ControlRebuildReport_Finding_KIND_ENDED_RESTORE
+
+var ControlRebuildReport_Finding_Kind_name = messagepb.ControlRebuildReport_Finding_Kind_name
+var ControlRebuildReport_Finding_Kind_value = messagepb.ControlRebuildReport_Finding_Kind_value
+
+type RebuildControlGroupRequest = messagepb.RebuildControlGroupRequest
+type ControlRebuildReport = messagepb.ControlRebuildReport
+type ControlRebuildReport_Group = messagepb.ControlRebuildReport_Group
+type ControlRebuildReport_Finding = messagepb.ControlRebuildReport_Finding
+
+// Symbols defined in public import of bulkmoverpb/balancer.proto.
+
+type BalancerAction_Kind = messagepb.BalancerAction_Kind
+
+const BalancerAction_KIND_UNSPECIFIED = messagepb.BalancerAction_KIND_UNSPECIFIED
+const BalancerAction_KIND_MOVE = messagepb.BalancerAction_KIND_MOVE
+const BalancerAction_KIND_SPLIT = messagepb.BalancerAction_KIND_SPLIT
+const BalancerAction_KIND_LEADER_TRANSFER = messagepb.BalancerAction_KIND_LEADER_TRANSFER
+const BalancerAction_KIND_MERGE = messagepb.BalancerAction_KIND_MERGE
+
+var BalancerAction_Kind_name = messagepb.BalancerAction_Kind_name
+var BalancerAction_Kind_value = messagepb.BalancerAction_Kind_value
+
+type BalancerSettings = messagepb.BalancerSettings
+type DailyPeriod = messagepb.DailyPeriod
+type UpdateBalancerRequest = messagepb.UpdateBalancerRequest
+type BalancerAction = messagepb.BalancerAction
+type BalancerGroup = messagepb.BalancerGroup
+type BalancerStatus = messagepb.BalancerStatus
+type BalancerHistory = messagepb.BalancerHistory
 
 // Symbols defined in public import of bulkmoverpb/kv.proto.
 
@@ -185,6 +233,7 @@ type AtomicPrefix = messagepb.AtomicPrefix
 type ListRangesResponse = messagepb.ListRangesResponse
 type SetAtomicPrefixRequest = messagepb.SetAtomicPrefixRequest
 type SplitPartitionRequest = messagepb.SplitPartitionRequest
+type MergePartitionRequest = messagepb.MergePartitionRequest
 type SampleKeysRequest = messagepb.SampleKeysRequest
 type KeySample = messagepb.KeySample
 type PlanSplitRequest = messagepb.PlanSplitRequest
@@ -195,7 +244,7 @@ var File_bulkmoverpb_aliases_proto protoreflect.FileDescriptor
 
 const file_bulkmoverpb_aliases_proto_rawDesc = "" +
 	"\n" +
-	"\x19bulkmoverpb/aliases.proto\x12\fbulkmover.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x18bulkmoverpb/ranges.protoB7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbP\x00P\x01P\x02b\x06proto3"
+	"\x19bulkmoverpb/aliases.proto\x12\fbulkmover.v1\x1a\x17bulkmoverpb/admin.proto\x1a!bulkmoverpb/control_rebuild.proto\x1a\x1abulkmoverpb/balancer.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x18bulkmoverpb/ranges.protoB7Z5github.com/porchester-graph/bulkmover/api/bulkmoverpbP\x00P\x01P\x02P\x03P\x04b\x06proto3"
 
 var file_bulkmoverpb_aliases_proto_goTypes = []any{}
 var file_bulkmoverpb_aliases_proto_depIdxs = []int32{

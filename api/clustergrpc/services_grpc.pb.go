@@ -1354,7 +1354,7 @@ var ProgressRecorder_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Backup_HoldChanges_FullMethodName      = "/bulkmover.cluster.v1.Backup/HoldChanges"
-	Backup_ReadFile_FullMethodName         = "/bulkmover.cluster.v1.Backup/ReadFile"
+	Backup_DownloadFile_FullMethodName     = "/bulkmover.cluster.v1.Backup/DownloadFile"
 	Backup_UploadChunk_FullMethodName      = "/bulkmover.cluster.v1.Backup/UploadChunk"
 	Backup_Propose_FullMethodName          = "/bulkmover.cluster.v1.Backup/Propose"
 	Backup_WatchStore_FullMethodName       = "/bulkmover.cluster.v1.Backup/WatchStore"
@@ -1374,11 +1374,11 @@ const (
 type BackupClient interface {
 	// HoldChanges (leader) keeps the change index of a range for a backup, and tells which store serves the range.
 	HoldChanges(ctx context.Context, in *clusterpb.HoldChangesRequest, opts ...grpc.CallOption) (*clusterpb.HoldChangesResponse, error)
-	// ReadFile sends a file that Export has built.
-	ReadFile(ctx context.Context, in *clusterpb.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.FileBlock], error)
-	// UploadChunk checks a chunk's file, and holds it like one that Export has built. It returns the chunk with the
-	// summary that it has computed from the records.
-	UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk], error)
+	// DownloadFile sends a file that Export has built.
+	DownloadFile(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error)
+	// UploadChunk receives and checks a chunk's file, and holds it like one that Export has built. It returns the chunk with
+	// the summary that it has computed from the records.
+	UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error)
 	// Propose (leader) takes only an Ingest of chunks into a restore.
 	Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error)
 	WatchStore(ctx context.Context, in *clusterpb.WatchStoreRequest, opts ...grpc.CallOption) (*clusterpb.StoreReport, error)
@@ -1407,37 +1407,31 @@ func (c *backupClient) HoldChanges(ctx context.Context, in *clusterpb.HoldChange
 	return out, nil
 }
 
-func (c *backupClient) ReadFile(ctx context.Context, in *clusterpb.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.FileBlock], error) {
+func (c *backupClient) DownloadFile(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[0], Backup_ReadFile_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[0], Backup_DownloadFile_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[clusterpb.ReadFileRequest, clusterpb.FileBlock]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
+	x := &grpc.GenericClientStream[clusterpb.FileBlock, clusterpb.FileBlock]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Backup_ReadFileClient = grpc.ServerStreamingClient[clusterpb.FileBlock]
+type Backup_DownloadFileClient = grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock]
 
-func (c *backupClient) UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk], error) {
+func (c *backupClient) UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[1], Backup_UploadChunk_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[clusterpb.FileBlock, clusterpb.Chunk]{ClientStream: stream}
+	x := &grpc.GenericClientStream[clusterpb.FileBlock, clusterpb.FileBlock]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Backup_UploadChunkClient = grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk]
+type Backup_UploadChunkClient = grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock]
 
 func (c *backupClient) Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -1536,11 +1530,11 @@ func (c *backupClient) LimitStagingRate(ctx context.Context, in *clusterpb.Limit
 type BackupServer interface {
 	// HoldChanges (leader) keeps the change index of a range for a backup, and tells which store serves the range.
 	HoldChanges(context.Context, *clusterpb.HoldChangesRequest) (*clusterpb.HoldChangesResponse, error)
-	// ReadFile sends a file that Export has built.
-	ReadFile(*clusterpb.ReadFileRequest, grpc.ServerStreamingServer[clusterpb.FileBlock]) error
-	// UploadChunk checks a chunk's file, and holds it like one that Export has built. It returns the chunk with the
-	// summary that it has computed from the records.
-	UploadChunk(grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]) error
+	// DownloadFile sends a file that Export has built.
+	DownloadFile(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error
+	// UploadChunk receives and checks a chunk's file, and holds it like one that Export has built. It returns the chunk with
+	// the summary that it has computed from the records.
+	UploadChunk(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error
 	// Propose (leader) takes only an Ingest of chunks into a restore.
 	Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error)
 	WatchStore(context.Context, *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error)
@@ -1562,10 +1556,10 @@ type UnimplementedBackupServer struct{}
 func (UnimplementedBackupServer) HoldChanges(context.Context, *clusterpb.HoldChangesRequest) (*clusterpb.HoldChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method HoldChanges not implemented")
 }
-func (UnimplementedBackupServer) ReadFile(*clusterpb.ReadFileRequest, grpc.ServerStreamingServer[clusterpb.FileBlock]) error {
-	return status.Error(codes.Unimplemented, "method ReadFile not implemented")
+func (UnimplementedBackupServer) DownloadFile(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error {
+	return status.Error(codes.Unimplemented, "method DownloadFile not implemented")
 }
-func (UnimplementedBackupServer) UploadChunk(grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]) error {
+func (UnimplementedBackupServer) UploadChunk(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error {
 	return status.Error(codes.Unimplemented, "method UploadChunk not implemented")
 }
 func (UnimplementedBackupServer) Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
@@ -1628,23 +1622,19 @@ func _Backup_HoldChanges_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Backup_ReadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(clusterpb.ReadFileRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(BackupServer).ReadFile(m, &grpc.GenericServerStream[clusterpb.ReadFileRequest, clusterpb.FileBlock]{ServerStream: stream})
+func _Backup_DownloadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BackupServer).DownloadFile(&grpc.GenericServerStream[clusterpb.FileBlock, clusterpb.FileBlock]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Backup_ReadFileServer = grpc.ServerStreamingServer[clusterpb.FileBlock]
+type Backup_DownloadFileServer = grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]
 
 func _Backup_UploadChunk_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(BackupServer).UploadChunk(&grpc.GenericServerStream[clusterpb.FileBlock, clusterpb.Chunk]{ServerStream: stream})
+	return srv.(BackupServer).UploadChunk(&grpc.GenericServerStream[clusterpb.FileBlock, clusterpb.FileBlock]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Backup_UploadChunkServer = grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]
+type Backup_UploadChunkServer = grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]
 
 func _Backup_Propose_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(clusterpb.Command)
@@ -1792,13 +1782,15 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 	},
 	Streams: []grpc.StreamDesc{
 		{
-			StreamName:    "ReadFile",
-			Handler:       _Backup_ReadFile_Handler,
+			StreamName:    "DownloadFile",
+			Handler:       _Backup_DownloadFile_Handler,
 			ServerStreams: true,
+			ClientStreams: true,
 		},
 		{
 			StreamName:    "UploadChunk",
 			Handler:       _Backup_UploadChunk_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{

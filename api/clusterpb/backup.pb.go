@@ -493,10 +493,11 @@ func (x *HoldChangesResponse) GetIsPositionForeign() bool {
 	return false
 }
 
-// FileBlock is the next part of a file.
+// FileBlock is the next part of one direction of a file's stream, which has the protocol of package move/bulk.
 type FileBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only in the first message of an upload: the store that will receive the file, and the chunk's range and file.
+	// Only in the first message of an upload: the store that will receive the file, and the chunk's range and file. The last
+	// response has the chunk too.
 	StoreId       uint64 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Chunk         *Chunk `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`

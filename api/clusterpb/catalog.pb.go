@@ -210,9 +210,11 @@ type Catalog struct {
 	// The start_id of the latest AdoptControlStart; 0 before the first.
 	ControlStartId uint64 `protobuf:"fixed64,250,opt,name=control_start_id,json=controlStartId,proto3" json:"control_start_id,omitempty"`
 	// The applied creation, drop or move with the highest ID, among those that name their origin.
-	LatestOrigin  *messagepb.OperationOrigin `protobuf:"bytes,251,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatestOrigin *messagepb.OperationOrigin `protobuf:"bytes,251,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
+	// The rebuild_id of the latest AdoptControlStart. It never falls.
+	ControlRebuildId uint64 `protobuf:"varint,620,opt,name=control_rebuild_id,json=controlRebuildId,proto3" json:"control_rebuild_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -341,6 +343,13 @@ func (x *Catalog) GetLatestOrigin() *messagepb.OperationOrigin {
 		return x.LatestOrigin
 	}
 	return nil
+}
+
+func (x *Catalog) GetControlRebuildId() uint64 {
+	if x != nil {
+		return x.ControlRebuildId
+	}
+	return 0
 }
 
 type Member struct {
@@ -495,7 +504,7 @@ type PartitionRecord struct {
 	// Set from when this group hands the partition over until it owns it again: the latest owner that it
 	// knows. In STATE_INCOMING that owner's epoch is epoch - 1.
 	Redirect *GroupAddress `protobuf:"bytes,5,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	// The move that is bringing, or brought, the partition here.
+	// The move that is bringing, or brought, the partition here. A later merge replaces it with one that has no source.
 	Incoming *IncomingMove `protobuf:"bytes,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// The undecided outgoing move; 0 if none.
 	OutgoingMoveId uint64 `protobuf:"varint,7,opt,name=outgoing_move_id,json=outgoingMoveId,proto3" json:"outgoing_move_id,omitempty"`
@@ -505,8 +514,10 @@ type PartitionRecord struct {
 	RevokedMoveId uint64 `protobuf:"varint,21,opt,name=revoked_move_id,json=revokedMoveId,proto3" json:"revoked_move_id,omitempty"`
 	// The highest until_unix_ms of a HoldChanges since this group became the owner.
 	HoldChangesUntilUnixMs int64 `protobuf:"varint,370,opt,name=hold_changes_until_unix_ms,json=holdChangesUntilUnixMs,proto3" json:"hold_changes_until_unix_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// In STATE_ABSENT, set if a merge has ended this range.
+	MergeRedirect *MergeRedirect `protobuf:"bytes,530,opt,name=merge_redirect,json=mergeRedirect,proto3" json:"merge_redirect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -609,6 +620,13 @@ func (x *PartitionRecord) GetHoldChangesUntilUnixMs() int64 {
 	return 0
 }
 
+func (x *PartitionRecord) GetMergeRedirect() *MergeRedirect {
+	if x != nil {
+		return x.MergeRedirect
+	}
+	return nil
+}
+
 type StoreRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -619,7 +637,11 @@ type StoreRecord struct {
 	// Absent if the store has not been split or split off in this group.
 	Splits *SplitHistory `protobuf:"bytes,311,opt,name=splits,proto3" json:"splits,omitempty"`
 	// For a store that was split off: the move that had brought its records to this group, if any.
-	OriginMove    *IncomingMove `protobuf:"bytes,312,opt,name=origin_move,json=originMove,proto3" json:"origin_move,omitempty"`
+	OriginMove *IncomingMove `protobuf:"bytes,312,opt,name=origin_move,json=originMove,proto3" json:"origin_move,omitempty"`
+	// Absent unless a merge has ended the store's range.
+	MergeSource *MergeSource `protobuf:"bytes,530,opt,name=merge_source,json=mergeSource,proto3" json:"merge_source,omitempty"`
+	// From the BeginIncoming that made this store or the one that it was split from, for a rebuild of the control group.
+	CreationId    uint64 `protobuf:"varint,690,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +709,20 @@ func (x *StoreRecord) GetOriginMove() *IncomingMove {
 		return x.OriginMove
 	}
 	return nil
+}
+
+func (x *StoreRecord) GetMergeSource() *MergeSource {
+	if x != nil {
+		return x.MergeSource
+	}
+	return nil
+}
+
+func (x *StoreRecord) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
 }
 
 type IncomingMove struct {
@@ -843,6 +879,8 @@ type MoveSpec struct {
 	ReversesMoveId uint64 `protobuf:"varint,6,opt,name=reverses_move_id,json=reversesMoveId,proto3" json:"reverses_move_id,omitempty"`
 	// The start of the control group that has allocated the ID; 0 if unknown.
 	OriginStartId uint64 `protobuf:"fixed64,250,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
+	// The ID of the partition's creation; 0 if origin_start_id is.
+	CreationId    uint64 `protobuf:"varint,690,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +960,13 @@ func (x *MoveSpec) GetReversesMoveId() uint64 {
 func (x *MoveSpec) GetOriginStartId() uint64 {
 	if x != nil {
 		return x.OriginStartId
+	}
+	return 0
+}
+
+func (x *MoveSpec) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
 	}
 	return 0
 }
@@ -1161,6 +1206,8 @@ type Command struct {
 	//	*Command_SplitPartition
 	//	*Command_SetAtomicPrefix
 	//	*Command_AdjustDigest
+	//	*Command_MergePartitions
+	//	*Command_ReleaseMergeSource
 	//	*Command_AdoptControlStart
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// Unless 0, the start of the control group that has sent the command. A catalog that has adopted another one refuses it.
@@ -1478,6 +1525,24 @@ func (x *Command) GetAdjustDigest() *AdjustDigest {
 	return nil
 }
 
+func (x *Command) GetMergePartitions() *MergePartitions {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MergePartitions); ok {
+			return x.MergePartitions
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReleaseMergeSource() *ReleaseMergeSource {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReleaseMergeSource); ok {
+			return x.ReleaseMergeSource
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAdoptControlStart() *AdoptControlStart {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AdoptControlStart); ok {
@@ -1629,6 +1694,14 @@ type Command_AdjustDigest struct {
 	AdjustDigest *AdjustDigest `protobuf:"bytes,312,opt,name=adjust_digest,json=adjustDigest,proto3,oneof"`
 }
 
+type Command_MergePartitions struct {
+	MergePartitions *MergePartitions `protobuf:"bytes,530,opt,name=merge_partitions,json=mergePartitions,proto3,oneof"`
+}
+
+type Command_ReleaseMergeSource struct {
+	ReleaseMergeSource *ReleaseMergeSource `protobuf:"bytes,531,opt,name=release_merge_source,json=releaseMergeSource,proto3,oneof"`
+}
+
 type Command_AdoptControlStart struct {
 	AdoptControlStart *AdoptControlStart `protobuf:"bytes,250,opt,name=adopt_control_start,json=adoptControlStart,proto3,oneof"`
 }
@@ -1692,6 +1765,10 @@ func (*Command_SplitPartition) isCommand_Kind() {}
 func (*Command_SetAtomicPrefix) isCommand_Kind() {}
 
 func (*Command_AdjustDigest) isCommand_Kind() {}
+
+func (*Command_MergePartitions) isCommand_Kind() {}
+
+func (*Command_ReleaseMergeSource) isCommand_Kind() {}
 
 func (*Command_AdoptControlStart) isCommand_Kind() {}
 
@@ -2503,7 +2580,9 @@ type BeginIncoming struct {
 	// The start of the control group that has allocated the ID; 0 if unknown.
 	OriginStartId uint64 `protobuf:"fixed64,250,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
 	// The move's OutgoingMove.range.
-	Range         *RangeDescriptor `protobuf:"bytes,310,opt,name=range,proto3" json:"range,omitempty"`
+	Range *RangeDescriptor `protobuf:"bytes,310,opt,name=range,proto3" json:"range,omitempty"`
+	// The move's MoveSpec.creation_id.
+	CreationId    uint64 `protobuf:"varint,690,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2634,6 +2713,13 @@ func (x *BeginIncoming) GetRange() *RangeDescriptor {
 		return x.Range
 	}
 	return nil
+}
+
+func (x *BeginIncoming) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
 }
 
 type Ingest struct {
@@ -3098,9 +3184,11 @@ type ApplyDirectoryOwnership struct {
 	PreservesQuarantined bool `protobuf:"varint,30,opt,name=preserves_quarantined,json=preservesQuarantined,proto3" json:"preserves_quarantined,omitempty"`
 	// The bounds of each partition in epochs that lacks some keys. The command is refused while the group owns such a
 	// partition with wider bounds, until a SplitPartition with is_replay has narrowed it.
-	Bounds        map[string]*messagepb.RangeBounds `protobuf:"bytes,310,rep,name=bounds,proto3" json:"bounds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bounds map[string]*messagepb.RangeBounds `protobuf:"bytes,310,rep,name=bounds,proto3" json:"bounds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Aborts the undecided move of each partition that the command covers, whatever its ID.
+	AbortsUndecidedMoves bool `protobuf:"varint,620,opt,name=aborts_undecided_moves,json=abortsUndecidedMoves,proto3" json:"aborts_undecided_moves,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ApplyDirectoryOwnership) Reset() {
@@ -3217,6 +3305,13 @@ func (x *ApplyDirectoryOwnership) GetBounds() map[string]*messagepb.RangeBounds 
 	return nil
 }
 
+func (x *ApplyDirectoryOwnership) GetAbortsUndecidedMoves() bool {
+	if x != nil {
+		return x.AbortsUndecidedMoves
+	}
+	return false
+}
+
 // QuarantinePartition makes a group stop serving a superseded copy of a partition. The store stays.
 type QuarantinePartition struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3228,8 +3323,10 @@ type QuarantinePartition struct {
 	OwnerEpoch uint64        `protobuf:"varint,4,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
 	// No move up to this ID replaces or discards the copy, because it can have started before the quarantine.
 	ProtectedThroughId uint64 `protobuf:"varint,5,opt,name=protected_through_id,json=protectedThroughId,proto3" json:"protected_through_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Makes the command apply only to the incoming copy of move operation_id, instead of an owned one.
+	IsIncoming    bool `protobuf:"varint,620,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuarantinePartition) Reset() {
@@ -3295,6 +3392,13 @@ func (x *QuarantinePartition) GetProtectedThroughId() uint64 {
 		return x.ProtectedThroughId
 	}
 	return 0
+}
+
+func (x *QuarantinePartition) GetIsIncoming() bool {
+	if x != nil {
+		return x.IsIncoming
+	}
+	return false
 }
 
 // DiscardQuarantined deletes a quarantined copy. It has no effect unless the copy is from operation_id.
@@ -3419,8 +3523,10 @@ type AdoptControlStart struct {
 	StartId uint64                 `protobuf:"fixed64,1,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	// The command is refused unless this is Catalog.control_start_id, so a delayed one cannot undo a later one.
 	PreviousStartId uint64 `protobuf:"fixed64,2,opt,name=previous_start_id,json=previousStartId,proto3" json:"previous_start_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ControlRebuild.id of the sender; 0 if it has none. The command is refused after one with a higher ID.
+	RebuildId     uint64 `protobuf:"varint,620,opt,name=rebuild_id,json=rebuildId,proto3" json:"rebuild_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdoptControlStart) Reset() {
@@ -3467,11 +3573,18 @@ func (x *AdoptControlStart) GetPreviousStartId() uint64 {
 	return 0
 }
 
+func (x *AdoptControlStart) GetRebuildId() uint64 {
+	if x != nil {
+		return x.RebuildId
+	}
+	return 0
+}
+
 var File_clusterpb_catalog_proto protoreflect.FileDescriptor
 
 const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x18bulkmoverpb/ranges.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\"\xb2\b\n" +
+	"\x17clusterpb/catalog.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x18bulkmoverpb/ranges.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\"\xe1\b\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12M\n" +
@@ -3490,7 +3603,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bregistry\x18\x17 \x01(\v2\x1b.bulkmover.v1.GroupRegistryR\bregistry\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12)\n" +
 	"\x10control_start_id\x18\xfa\x01 \x01(\x06R\x0econtrolStartId\x12C\n" +
-	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x1ad\n" +
+	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x12-\n" +
+	"\x12control_rebuild_id\x18\xec\x04 \x01(\x04R\x10controlRebuildId\x1ad\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12;\n" +
 	"\x05value\x18\x02 \x01(\v2%.bulkmover.cluster.v1.PartitionRecordR\x05value:\x028\x01\x1a\\\n" +
@@ -3511,7 +3625,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x17initial_cluster_version\x18< \x01(\rR\x15initialClusterVersion\"O\n" +
 	"\fGroupAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xa8\x04\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xf5\x04\n" +
 	"\x0fPartitionRecord\x12A\n" +
 	"\x05state\x18\x01 \x01(\x0e2+.bulkmover.cluster.v1.PartitionRecord.StateR\x05state\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -3524,12 +3638,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\vfence_index\x18\x14 \x01(\x04R\n" +
 	"fenceIndex\x12&\n" +
 	"\x0frevoked_move_id\x18\x15 \x01(\x04R\rrevokedMoveId\x12;\n" +
-	"\x1ahold_changes_until_unix_ms\x18\xf2\x02 \x01(\x03R\x16holdChangesUntilUnixMs\"R\n" +
+	"\x1ahold_changes_until_unix_ms\x18\xf2\x02 \x01(\x03R\x16holdChangesUntilUnixMs\x12K\n" +
+	"\x0emerge_redirect\x18\x92\x04 \x01(\v2#.bulkmover.cluster.v1.MergeRedirectR\rmergeRedirect\"R\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eSTATE_INCOMING\x10\x01\x12\x11\n" +
 	"\rSTATE_SERVING\x10\x02\x12\x10\n" +
-	"\fSTATE_FROZEN\x10\x03\"\x8b\x02\n" +
+	"\fSTATE_FROZEN\x10\x03\"\xf4\x02\n" +
 	"\vStoreRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1d\n" +
 	"\n" +
@@ -3537,7 +3652,10 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x05range\x18\xb6\x02 \x01(\v2%.bulkmover.cluster.v1.RangeDescriptorR\x05range\x12;\n" +
 	"\x06splits\x18\xb7\x02 \x01(\v2\".bulkmover.cluster.v1.SplitHistoryR\x06splits\x12D\n" +
 	"\vorigin_move\x18\xb8\x02 \x01(\v2\".bulkmover.cluster.v1.IncomingMoveR\n" +
-	"originMove\"\x9b\x04\n" +
+	"originMove\x12E\n" +
+	"\fmerge_source\x18\x92\x04 \x01(\v2!.bulkmover.cluster.v1.MergeSourceR\vmergeSource\x12 \n" +
+	"\vcreation_id\x18\xb2\x05 \x01(\x04R\n" +
+	"creationId\"\x9b\x04\n" +
 	"\fIncomingMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06source\x18\x02 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x06source\x12%\n" +
@@ -3551,7 +3669,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"is_revoked\x18\x14 \x01(\bR\tisRevoked\x12J\n" +
 	"\x11committed_summary\x18\x15 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\x10committedSummary\x12%\n" +
 	"\x0eis_quarantined\x18\x16 \x01(\bR\risQuarantined\x120\n" +
-	"\x14protected_through_id\x18\x17 \x01(\x04R\x12protectedThroughId\"\xa2\x02\n" +
+	"\x14protected_through_id\x18\x17 \x01(\x04R\x12protectedThroughId\"\xc4\x02\n" +
 	"\bMoveSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12D\n" +
@@ -3559,7 +3677,9 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\aoptions\x18\x04 \x01(\v2\x19.bulkmover.v1.MoveOptionsR\aoptions\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12(\n" +
 	"\x10reverses_move_id\x18\x06 \x01(\x04R\x0ereversesMoveId\x12'\n" +
-	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\"\x8e\a\n" +
+	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\x12 \n" +
+	"\vcreation_id\x18\xb2\x05 \x01(\x04R\n" +
+	"creationId\"\x8e\a\n" +
 	"\fOutgoingMove\x122\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.MoveSpecR\x04spec\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -3587,7 +3707,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\bDecision\x12\x11\n" +
 	"\rDECISION_NONE\x10\x00\x12\x16\n" +
 	"\x12DECISION_COMMITTED\x10\x01\x12\x14\n" +
-	"\x10DECISION_ABORTED\x10\x02\"\x9f\x13\n" +
+	"\x10DECISION_ABORTED\x10\x02\"\xd3\x14\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.bulkmover.cluster.v1.WriteH\x00R\x05write\x12R\n" +
 	"\x10create_partition\x18\x02 \x01(\v2%.bulkmover.cluster.v1.CreatePartitionH\x00R\x0fcreatePartition\x12L\n" +
@@ -3621,7 +3741,9 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\fhold_changes\x18\xf2\x02 \x01(\v2!.bulkmover.cluster.v1.HoldChangesH\x00R\vholdChanges\x12P\n" +
 	"\x0fsplit_partition\x18\xb6\x02 \x01(\v2$.bulkmover.cluster.v1.SplitPartitionH\x00R\x0esplitPartition\x12T\n" +
 	"\x11set_atomic_prefix\x18\xb7\x02 \x01(\v2%.bulkmover.cluster.v1.SetAtomicPrefixH\x00R\x0fsetAtomicPrefix\x12J\n" +
-	"\radjust_digest\x18\xb8\x02 \x01(\v2\".bulkmover.cluster.v1.AdjustDigestH\x00R\fadjustDigest\x12Z\n" +
+	"\radjust_digest\x18\xb8\x02 \x01(\v2\".bulkmover.cluster.v1.AdjustDigestH\x00R\fadjustDigest\x12S\n" +
+	"\x10merge_partitions\x18\x92\x04 \x01(\v2%.bulkmover.cluster.v1.MergePartitionsH\x00R\x0fmergePartitions\x12]\n" +
+	"\x14release_merge_source\x18\x93\x04 \x01(\v2(.bulkmover.cluster.v1.ReleaseMergeSourceH\x00R\x12releaseMergeSource\x12Z\n" +
 	"\x13adopt_control_start\x18\xfa\x01 \x01(\v2'.bulkmover.cluster.v1.AdoptControlStartH\x00R\x11adoptControlStart\x12)\n" +
 	"\x10control_start_id\x18\xfb\x01 \x01(\x06R\x0econtrolStartId\x12\x1a\n" +
 	"\bmax_term\x18\xfc\x01 \x01(\x04R\amaxTermB\x06\n" +
@@ -3678,7 +3800,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x11destination_index\x18\x04 \x01(\x04R\x10destinationIndex\"D\n" +
 	"\rReleaseSource\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xd4\x04\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xf6\x04\n" +
 	"\rBeginIncoming\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -3695,7 +3817,9 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x0fmax_store_count\x18\x14 \x01(\x04R\rmaxStoreCount\x12.\n" +
 	"\x13preserves_kept_copy\x18\x15 \x01(\bR\x11preservesKeptCopy\x12'\n" +
 	"\x0forigin_start_id\x18\xfa\x01 \x01(\x06R\roriginStartId\x12<\n" +
-	"\x05range\x18\xb6\x02 \x01(\v2%.bulkmover.cluster.v1.RangeDescriptorR\x05range\"\xf0\x01\n" +
+	"\x05range\x18\xb6\x02 \x01(\v2%.bulkmover.cluster.v1.RangeDescriptorR\x05range\x12 \n" +
+	"\vcreation_id\x18\xb2\x05 \x01(\x04R\n" +
+	"creationId\"\xf0\x01\n" +
 	"\x06Ingest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12:\n" +
@@ -3733,7 +3857,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x12ACTION_ADD_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x02\x12\x19\n" +
 	"\x15ACTION_RETIRE_REPLICA\x10\x03\x12\x18\n" +
-	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xfa\x06\n" +
+	"\x14ACTION_REMOVE_MEMBER\x10\x04\"\xb1\a\n" +
 	"\x17ApplyDirectoryOwnership\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12Q\n" +
@@ -3747,7 +3871,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x12continued_move_ids\x18\n" +
 	" \x03(\x04R\x10continuedMoveIds\x123\n" +
 	"\x15preserves_quarantined\x18\x1e \x01(\bR\x14preservesQuarantined\x12R\n" +
-	"\x06bounds\x18\xb6\x02 \x03(\v29.bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntryR\x06bounds\x1a9\n" +
+	"\x06bounds\x18\xb6\x02 \x03(\v29.bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntryR\x06bounds\x125\n" +
+	"\x16aborts_undecided_moves\x18\xec\x04 \x01(\bR\x14abortsUndecidedMoves\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
@@ -3756,14 +3881,16 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aT\n" +
 	"\vBoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x05value:\x028\x01\"\xe3\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x05value:\x028\x01\"\x85\x02\n" +
 	"\x13QuarantinePartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x04R\voperationId\x128\n" +
 	"\x05owner\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\x05owner\x12\x1f\n" +
 	"\vowner_epoch\x18\x04 \x01(\x04R\n" +
 	"ownerEpoch\x120\n" +
-	"\x14protected_through_id\x18\x05 \x01(\x04R\x12protectedThroughId\"U\n" +
+	"\x14protected_through_id\x18\x05 \x01(\x04R\x12protectedThroughId\x12 \n" +
+	"\vis_incoming\x18\xec\x04 \x01(\bR\n" +
+	"isIncoming\"U\n" +
 	"\x12DiscardQuarantined\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x04R\voperationId\"u\n" +
@@ -3772,10 +3899,12 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\n" +
 	"open_names\x18\x02 \x03(\tR\topenNames\x12\x1d\n" +
 	"\n" +
-	"kept_count\x18\x03 \x01(\x04R\tkeptCount\"Z\n" +
+	"kept_count\x18\x03 \x01(\x04R\tkeptCount\"z\n" +
 	"\x11AdoptControlStart\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x06R\astartId\x12*\n" +
-	"\x11previous_start_id\x18\x02 \x01(\x06R\x0fpreviousStartIdB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x11previous_start_id\x18\x02 \x01(\x06R\x0fpreviousStartId\x12\x1e\n" +
+	"\n" +
+	"rebuild_id\x18\xec\x04 \x01(\x04R\trebuildIdB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_catalog_proto_rawDescOnce sync.Once
@@ -3839,16 +3968,20 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*messagepb.GroupRegistry)(nil),   // 44: bulkmover.v1.GroupRegistry
 	(*messagepb.OperationOrigin)(nil), // 45: bulkmover.v1.OperationOrigin
 	(*messagepb.NodeAddress)(nil),     // 46: bulkmover.v1.NodeAddress
-	(*RangeDescriptor)(nil),           // 47: bulkmover.cluster.v1.RangeDescriptor
-	(*SplitHistory)(nil),              // 48: bulkmover.cluster.v1.SplitHistory
-	(*Summary)(nil),                   // 49: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil),     // 50: bulkmover.v1.MoveOptions
-	(*Write)(nil),                     // 51: bulkmover.cluster.v1.Write
-	(*SplitPartition)(nil),            // 52: bulkmover.cluster.v1.SplitPartition
-	(*SetAtomicPrefix)(nil),           // 53: bulkmover.cluster.v1.SetAtomicPrefix
-	(*AdjustDigest)(nil),              // 54: bulkmover.cluster.v1.AdjustDigest
-	(*Transfer)(nil),                  // 55: bulkmover.cluster.v1.Transfer
-	(*messagepb.RangeBounds)(nil),     // 56: bulkmover.v1.RangeBounds
+	(*MergeRedirect)(nil),             // 47: bulkmover.cluster.v1.MergeRedirect
+	(*RangeDescriptor)(nil),           // 48: bulkmover.cluster.v1.RangeDescriptor
+	(*SplitHistory)(nil),              // 49: bulkmover.cluster.v1.SplitHistory
+	(*MergeSource)(nil),               // 50: bulkmover.cluster.v1.MergeSource
+	(*Summary)(nil),                   // 51: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil),     // 52: bulkmover.v1.MoveOptions
+	(*Write)(nil),                     // 53: bulkmover.cluster.v1.Write
+	(*SplitPartition)(nil),            // 54: bulkmover.cluster.v1.SplitPartition
+	(*SetAtomicPrefix)(nil),           // 55: bulkmover.cluster.v1.SetAtomicPrefix
+	(*AdjustDigest)(nil),              // 56: bulkmover.cluster.v1.AdjustDigest
+	(*MergePartitions)(nil),           // 57: bulkmover.cluster.v1.MergePartitions
+	(*ReleaseMergeSource)(nil),        // 58: bulkmover.cluster.v1.ReleaseMergeSource
+	(*Transfer)(nil),                  // 59: bulkmover.cluster.v1.Transfer
+	(*messagepb.RangeBounds)(nil),     // 60: bulkmover.v1.RangeBounds
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
@@ -3862,71 +3995,75 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	0,  // 8: bulkmover.cluster.v1.PartitionRecord.state:type_name -> bulkmover.cluster.v1.PartitionRecord.State
 	5,  // 9: bulkmover.cluster.v1.PartitionRecord.redirect:type_name -> bulkmover.cluster.v1.GroupAddress
 	8,  // 10: bulkmover.cluster.v1.PartitionRecord.incoming:type_name -> bulkmover.cluster.v1.IncomingMove
-	47, // 11: bulkmover.cluster.v1.StoreRecord.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	48, // 12: bulkmover.cluster.v1.StoreRecord.splits:type_name -> bulkmover.cluster.v1.SplitHistory
-	8,  // 13: bulkmover.cluster.v1.StoreRecord.origin_move:type_name -> bulkmover.cluster.v1.IncomingMove
-	5,  // 14: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	49, // 15: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 16: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	50, // 17: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
-	9,  // 18: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	1,  // 19: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	49, // 20: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	49, // 21: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	47, // 22: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	51, // 23: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	13, // 24: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	14, // 25: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	15, // 26: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	18, // 27: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	16, // 28: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 29: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	19, // 30: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	20, // 31: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	21, // 32: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	22, // 33: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	23, // 34: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	24, // 35: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	25, // 36: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	26, // 37: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	27, // 38: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	28, // 39: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	29, // 40: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	30, // 41: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	31, // 42: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	32, // 43: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
-	35, // 44: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	33, // 45: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	34, // 46: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
-	44, // 47: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
-	12, // 48: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
-	17, // 49: bulkmover.cluster.v1.Command.hold_changes:type_name -> bulkmover.cluster.v1.HoldChanges
-	52, // 50: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
-	53, // 51: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
-	54, // 52: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
-	36, // 53: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
-	49, // 54: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	49, // 55: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 56: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 57: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	47, // 58: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	55, // 59: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	49, // 60: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	46, // 61: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 62: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	40, // 63: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	41, // 64: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	42, // 65: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
-	5,  // 66: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 67: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 68: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 69: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	56, // 70: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	47, // 11: bulkmover.cluster.v1.PartitionRecord.merge_redirect:type_name -> bulkmover.cluster.v1.MergeRedirect
+	48, // 12: bulkmover.cluster.v1.StoreRecord.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	49, // 13: bulkmover.cluster.v1.StoreRecord.splits:type_name -> bulkmover.cluster.v1.SplitHistory
+	8,  // 14: bulkmover.cluster.v1.StoreRecord.origin_move:type_name -> bulkmover.cluster.v1.IncomingMove
+	50, // 15: bulkmover.cluster.v1.StoreRecord.merge_source:type_name -> bulkmover.cluster.v1.MergeSource
+	5,  // 16: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	51, // 17: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 18: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
+	52, // 19: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	9,  // 20: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	1,  // 21: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
+	51, // 22: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	51, // 23: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	48, // 24: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	53, // 25: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	13, // 26: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	14, // 27: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	15, // 28: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	18, // 29: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	16, // 30: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 31: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	19, // 32: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	20, // 33: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	21, // 34: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	22, // 35: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	23, // 36: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	24, // 37: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	25, // 38: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	26, // 39: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	27, // 40: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	28, // 41: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	29, // 42: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	30, // 43: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	31, // 44: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	32, // 45: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
+	35, // 46: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	33, // 47: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	34, // 48: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
+	44, // 49: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	12, // 50: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
+	17, // 51: bulkmover.cluster.v1.Command.hold_changes:type_name -> bulkmover.cluster.v1.HoldChanges
+	54, // 52: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
+	55, // 53: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
+	56, // 54: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
+	57, // 55: bulkmover.cluster.v1.Command.merge_partitions:type_name -> bulkmover.cluster.v1.MergePartitions
+	58, // 56: bulkmover.cluster.v1.Command.release_merge_source:type_name -> bulkmover.cluster.v1.ReleaseMergeSource
+	36, // 57: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
+	51, // 58: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	51, // 59: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 60: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 61: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	48, // 62: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	59, // 63: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	51, // 64: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	46, // 65: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 66: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	40, // 67: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	41, // 68: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	42, // 69: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
+	5,  // 70: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 71: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 72: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 73: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	60, // 74: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }
@@ -3967,6 +4104,8 @@ func file_clusterpb_catalog_proto_init() {
 		(*Command_SplitPartition)(nil),
 		(*Command_SetAtomicPrefix)(nil),
 		(*Command_AdjustDigest)(nil),
+		(*Command_MergePartitions)(nil),
+		(*Command_ReleaseMergeSource)(nil),
 		(*Command_AdoptControlStart)(nil),
 	}
 	type x struct{}

@@ -70,7 +70,7 @@ func (x DirectoryEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DirectoryEntry_State.Descriptor instead.
 func (DirectoryEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{5, 0}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // ControlRecord is a value in the control group's partition.
@@ -88,6 +88,9 @@ type ControlRecord struct {
 	//	*ControlRecord_GroupProgress
 	//	*ControlRecord_MinSequenceNumber
 	//	*ControlRecord_OperationOrigins
+	//	*ControlRecord_Rebuild
+	//	*ControlRecord_BalancerSettings
+	//	*ControlRecord_BalancerHistory
 	Kind          isControlRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -218,6 +221,33 @@ func (x *ControlRecord) GetOperationOrigins() *OperationOrigins {
 	return nil
 }
 
+func (x *ControlRecord) GetRebuild() *ControlRebuild {
+	if x != nil {
+		if x, ok := x.Kind.(*ControlRecord_Rebuild); ok {
+			return x.Rebuild
+		}
+	}
+	return nil
+}
+
+func (x *ControlRecord) GetBalancerSettings() *messagepb.BalancerSettings {
+	if x != nil {
+		if x, ok := x.Kind.(*ControlRecord_BalancerSettings); ok {
+			return x.BalancerSettings
+		}
+	}
+	return nil
+}
+
+func (x *ControlRecord) GetBalancerHistory() *messagepb.BalancerHistory {
+	if x != nil {
+		if x, ok := x.Kind.(*ControlRecord_BalancerHistory); ok {
+			return x.BalancerHistory
+		}
+	}
+	return nil
+}
+
 type isControlRecord_Kind interface {
 	isControlRecord_Kind()
 }
@@ -261,6 +291,18 @@ type ControlRecord_OperationOrigins struct {
 	OperationOrigins *OperationOrigins `protobuf:"bytes,250,opt,name=operation_origins,json=operationOrigins,proto3,oneof"`
 }
 
+type ControlRecord_Rebuild struct {
+	Rebuild *ControlRebuild `protobuf:"bytes,620,opt,name=rebuild,proto3,oneof"`
+}
+
+type ControlRecord_BalancerSettings struct {
+	BalancerSettings *messagepb.BalancerSettings `protobuf:"bytes,560,opt,name=balancer_settings,json=balancerSettings,proto3,oneof"`
+}
+
+type ControlRecord_BalancerHistory struct {
+	BalancerHistory *messagepb.BalancerHistory `protobuf:"bytes,561,opt,name=balancer_history,json=balancerHistory,proto3,oneof"`
+}
+
 func (*ControlRecord_LastId) isControlRecord_Kind() {}
 
 func (*ControlRecord_Group) isControlRecord_Kind() {}
@@ -279,6 +321,76 @@ func (*ControlRecord_MinSequenceNumber) isControlRecord_Kind() {}
 
 func (*ControlRecord_OperationOrigins) isControlRecord_Kind() {}
 
+func (*ControlRecord_Rebuild) isControlRecord_Kind() {}
+
+func (*ControlRecord_BalancerSettings) isControlRecord_Kind() {}
+
+func (*ControlRecord_BalancerHistory) isControlRecord_Kind() {}
+
+// ControlRebuild is the latest rebuild of the directory from the data groups' catalogs.
+type ControlRebuild struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of rebuilds in the upper 32 bits, and the Unix time in the lower ones.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Absent until the rebuild is complete. Until then the stored entries and moves have no meaning.
+	Report *messagepb.ControlRebuildReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// The other control groups whose registries the data groups have held.
+	PreviousIncarnations []uint64 `protobuf:"varint,3,rep,packed,name=previous_incarnations,json=previousIncarnations,proto3" json:"previous_incarnations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ControlRebuild) Reset() {
+	*x = ControlRebuild{}
+	mi := &file_clusterpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControlRebuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControlRebuild) ProtoMessage() {}
+
+func (x *ControlRebuild) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControlRebuild.ProtoReflect.Descriptor instead.
+func (*ControlRebuild) Descriptor() ([]byte, []int) {
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ControlRebuild) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ControlRebuild) GetReport() *messagepb.ControlRebuildReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ControlRebuild) GetPreviousIncarnations() []uint64 {
+	if x != nil {
+		return x.PreviousIncarnations
+	}
+	return nil
+}
+
 // OperationOrigins has the first ID that each start of the control group has allocated, in ascending order.
 type OperationOrigins struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -290,7 +402,7 @@ type OperationOrigins struct {
 
 func (x *OperationOrigins) Reset() {
 	*x = OperationOrigins{}
-	mi := &file_clusterpb_control_proto_msgTypes[1]
+	mi := &file_clusterpb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +414,7 @@ func (x *OperationOrigins) String() string {
 func (*OperationOrigins) ProtoMessage() {}
 
 func (x *OperationOrigins) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[1]
+	mi := &file_clusterpb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +427,7 @@ func (x *OperationOrigins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationOrigins.ProtoReflect.Descriptor instead.
 func (*OperationOrigins) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OperationOrigins) GetFirstOperations() []*messagepb.OperationOrigin {
@@ -335,7 +447,7 @@ type GroupChanges struct {
 
 func (x *GroupChanges) Reset() {
 	*x = GroupChanges{}
-	mi := &file_clusterpb_control_proto_msgTypes[2]
+	mi := &file_clusterpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +459,7 @@ func (x *GroupChanges) String() string {
 func (*GroupChanges) ProtoMessage() {}
 
 func (x *GroupChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[2]
+	mi := &file_clusterpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +472,7 @@ func (x *GroupChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanges.ProtoReflect.Descriptor instead.
 func (*GroupChanges) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupChanges) GetChanges() []*GroupChange {
@@ -383,7 +495,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_clusterpb_control_proto_msgTypes[3]
+	mi := &file_clusterpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +507,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[3]
+	mi := &file_clusterpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +520,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupChange) GetRequestId() string {
@@ -465,7 +577,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_clusterpb_control_proto_msgTypes[4]
+	mi := &file_clusterpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +589,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[4]
+	mi := &file_clusterpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +602,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupRecord) GetId() uint64 {
@@ -586,7 +698,7 @@ type DirectoryEntry struct {
 	State DirectoryEntry_State   `protobuf:"varint,4,opt,name=state,proto3,enum=bulkmover.cluster.v1.DirectoryEntry_State" json:"state,omitempty"`
 	// The ID of the latest creation or drop.
 	OperationId uint64 `protobuf:"varint,5,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	// The partition's latest completed move; 0 if none.
+	// The partition's latest completed move or merge; 0 if none.
 	CompletedMoveId uint64 `protobuf:"varint,6,opt,name=completed_move_id,json=completedMoveId,proto3" json:"completed_move_id,omitempty"`
 	// In STATE_DROPPING, the ID of the creation, which operation_id is otherwise.
 	DroppedCreationId uint64 `protobuf:"varint,7,opt,name=dropped_creation_id,json=droppedCreationId,proto3" json:"dropped_creation_id,omitempty"`
@@ -606,13 +718,15 @@ type DirectoryEntry struct {
 	AtomicPrefix *messagepb.AtomicPrefix `protobuf:"bytes,341,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
 	// For a range other than the lowest: the ID of its partition's creation. operation_id is that of its split.
 	PartitionCreationId uint64 `protobuf:"varint,342,opt,name=partition_creation_id,json=partitionCreationId,proto3" json:"partition_creation_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The ID of the unfinished merge of this range into its lower neighbor; 0 if none.
+	MergeId       uint64 `protobuf:"varint,530,opt,name=merge_id,json=mergeId,proto3" json:"merge_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_clusterpb_control_proto_msgTypes[5]
+	mi := &file_clusterpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +738,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[5]
+	mi := &file_clusterpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +751,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DirectoryEntry) GetName() string {
@@ -745,6 +859,13 @@ func (x *DirectoryEntry) GetPartitionCreationId() uint64 {
 	return 0
 }
 
+func (x *DirectoryEntry) GetMergeId() uint64 {
+	if x != nil {
+		return x.MergeId
+	}
+	return 0
+}
+
 // MoveRecord is the durable part of a move.
 type MoveRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -771,7 +892,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_clusterpb_control_proto_msgTypes[6]
+	mi := &file_clusterpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +904,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[6]
+	mi := &file_clusterpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +917,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveRecord) GetMove() *messagepb.Move {
@@ -881,7 +1002,7 @@ type LogHistory struct {
 
 func (x *LogHistory) Reset() {
 	*x = LogHistory{}
-	mi := &file_clusterpb_control_proto_msgTypes[7]
+	mi := &file_clusterpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1014,7 @@ func (x *LogHistory) String() string {
 func (*LogHistory) ProtoMessage() {}
 
 func (x *LogHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_control_proto_msgTypes[7]
+	mi := &file_clusterpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1027,7 @@ func (x *LogHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHistory.ProtoReflect.Descriptor instead.
 func (*LogHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_control_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogHistory) GetIncarnation() uint64 {
@@ -927,7 +1048,7 @@ var File_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x18bulkmoverpb/ranges.proto\x1a\x1eclusterpb/group_progress.proto\"\xd0\x04\n" +
+	"\x17clusterpb/control.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a!bulkmoverpb/control_rebuild.proto\x1a\x1abulkmoverpb/balancer.proto\x1a\x18bulkmoverpb/ranges.proto\x1a\x1eclusterpb/group_progress.proto\"\xb0\x06\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\alast_id\x18\x02 \x01(\x04H\x00R\x06lastId\x129\n" +
@@ -939,8 +1060,15 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\rgroup_changes\x18\a \x01(\v2\".bulkmover.cluster.v1.GroupChangesH\x00R\fgroupChanges\x12L\n" +
 	"\x0egroup_progress\x18\b \x01(\v2#.bulkmover.cluster.v1.GroupProgressH\x00R\rgroupProgress\x120\n" +
 	"\x13min_sequence_number\x18\t \x01(\x04H\x00R\x11minSequenceNumber\x12V\n" +
-	"\x11operation_origins\x18\xfa\x01 \x01(\v2&.bulkmover.cluster.v1.OperationOriginsH\x00R\x10operationOriginsB\x06\n" +
-	"\x04kind\"\\\n" +
+	"\x11operation_origins\x18\xfa\x01 \x01(\v2&.bulkmover.cluster.v1.OperationOriginsH\x00R\x10operationOrigins\x12A\n" +
+	"\arebuild\x18\xec\x04 \x01(\v2$.bulkmover.cluster.v1.ControlRebuildH\x00R\arebuild\x12N\n" +
+	"\x11balancer_settings\x18\xb0\x04 \x01(\v2\x1e.bulkmover.v1.BalancerSettingsH\x00R\x10balancerSettings\x12K\n" +
+	"\x10balancer_history\x18\xb1\x04 \x01(\v2\x1d.bulkmover.v1.BalancerHistoryH\x00R\x0fbalancerHistoryB\x06\n" +
+	"\x04kind\"\x91\x01\n" +
+	"\x0eControlRebuild\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
+	"\x06report\x18\x02 \x01(\v2\".bulkmover.v1.ControlRebuildReportR\x06report\x123\n" +
+	"\x15previous_incarnations\x18\x03 \x03(\x04R\x14previousIncarnations\"\\\n" +
 	"\x10OperationOrigins\x12H\n" +
 	"\x10first_operations\x18\x01 \x03(\v2\x1d.bulkmover.v1.OperationOriginR\x0ffirstOperations\"K\n" +
 	"\fGroupChanges\x12;\n" +
@@ -966,7 +1094,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x0ereserved_names\x18\v \x03(\tR\rreservedNames\x12.\n" +
 	"\x13has_checked_entries\x18\f \x01(\bR\x11hasCheckedEntriesB\n" +
 	"\n" +
-	"\b_last_id\"\x89\x06\n" +
+	"\b_last_id\"\xa5\x06\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -982,7 +1110,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x13last_backup_unix_ms\x18\xf4\x02 \x01(\x03R\x10lastBackupUnixMs\x122\n" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
 	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x123\n" +
-	"\x15partition_creation_id\x18\xd6\x02 \x01(\x04R\x13partitionCreationId\"A\n" +
+	"\x15partition_creation_id\x18\xd6\x02 \x01(\x04R\x13partitionCreationId\x12\x1a\n" +
+	"\bmerge_id\x18\x92\x04 \x01(\x04R\amergeId\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x01\x12\x12\n" +
@@ -1019,48 +1148,56 @@ func file_clusterpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_clusterpb_control_proto_goTypes = []any{
-	(DirectoryEntry_State)(0),         // 0: bulkmover.cluster.v1.DirectoryEntry.State
-	(*ControlRecord)(nil),             // 1: bulkmover.cluster.v1.ControlRecord
-	(*OperationOrigins)(nil),          // 2: bulkmover.cluster.v1.OperationOrigins
-	(*GroupChanges)(nil),              // 3: bulkmover.cluster.v1.GroupChanges
-	(*GroupChange)(nil),               // 4: bulkmover.cluster.v1.GroupChange
-	(*GroupRecord)(nil),               // 5: bulkmover.cluster.v1.GroupRecord
-	(*DirectoryEntry)(nil),            // 6: bulkmover.cluster.v1.DirectoryEntry
-	(*MoveRecord)(nil),                // 7: bulkmover.cluster.v1.MoveRecord
-	(*LogHistory)(nil),                // 8: bulkmover.cluster.v1.LogHistory
-	(*GroupProgress)(nil),             // 9: bulkmover.cluster.v1.GroupProgress
-	(*messagepb.OperationOrigin)(nil), // 10: bulkmover.v1.OperationOrigin
-	(*messagepb.NodeAddress)(nil),     // 11: bulkmover.v1.NodeAddress
-	(*messagepb.RestoreContent)(nil),  // 12: bulkmover.v1.RestoreContent
-	(*messagepb.RangeBounds)(nil),     // 13: bulkmover.v1.RangeBounds
-	(*messagepb.AtomicPrefix)(nil),    // 14: bulkmover.v1.AtomicPrefix
-	(*messagepb.Move)(nil),            // 15: bulkmover.v1.Move
+	(DirectoryEntry_State)(0),              // 0: bulkmover.cluster.v1.DirectoryEntry.State
+	(*ControlRecord)(nil),                  // 1: bulkmover.cluster.v1.ControlRecord
+	(*ControlRebuild)(nil),                 // 2: bulkmover.cluster.v1.ControlRebuild
+	(*OperationOrigins)(nil),               // 3: bulkmover.cluster.v1.OperationOrigins
+	(*GroupChanges)(nil),                   // 4: bulkmover.cluster.v1.GroupChanges
+	(*GroupChange)(nil),                    // 5: bulkmover.cluster.v1.GroupChange
+	(*GroupRecord)(nil),                    // 6: bulkmover.cluster.v1.GroupRecord
+	(*DirectoryEntry)(nil),                 // 7: bulkmover.cluster.v1.DirectoryEntry
+	(*MoveRecord)(nil),                     // 8: bulkmover.cluster.v1.MoveRecord
+	(*LogHistory)(nil),                     // 9: bulkmover.cluster.v1.LogHistory
+	(*GroupProgress)(nil),                  // 10: bulkmover.cluster.v1.GroupProgress
+	(*messagepb.BalancerSettings)(nil),     // 11: bulkmover.v1.BalancerSettings
+	(*messagepb.BalancerHistory)(nil),      // 12: bulkmover.v1.BalancerHistory
+	(*messagepb.ControlRebuildReport)(nil), // 13: bulkmover.v1.ControlRebuildReport
+	(*messagepb.OperationOrigin)(nil),      // 14: bulkmover.v1.OperationOrigin
+	(*messagepb.NodeAddress)(nil),          // 15: bulkmover.v1.NodeAddress
+	(*messagepb.RestoreContent)(nil),       // 16: bulkmover.v1.RestoreContent
+	(*messagepb.RangeBounds)(nil),          // 17: bulkmover.v1.RangeBounds
+	(*messagepb.AtomicPrefix)(nil),         // 18: bulkmover.v1.AtomicPrefix
+	(*messagepb.Move)(nil),                 // 19: bulkmover.v1.Move
 }
 var file_clusterpb_control_proto_depIdxs = []int32{
-	5,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
-	6,  // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
-	7,  // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
-	3,  // 3: bulkmover.cluster.v1.ControlRecord.group_changes:type_name -> bulkmover.cluster.v1.GroupChanges
-	9,  // 4: bulkmover.cluster.v1.ControlRecord.group_progress:type_name -> bulkmover.cluster.v1.GroupProgress
-	2,  // 5: bulkmover.cluster.v1.ControlRecord.operation_origins:type_name -> bulkmover.cluster.v1.OperationOrigins
-	10, // 6: bulkmover.cluster.v1.OperationOrigins.first_operations:type_name -> bulkmover.v1.OperationOrigin
-	4,  // 7: bulkmover.cluster.v1.GroupChanges.changes:type_name -> bulkmover.cluster.v1.GroupChange
-	11, // 8: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
-	11, // 9: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
-	0,  // 10: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
-	12, // 11: bulkmover.cluster.v1.DirectoryEntry.restore_content:type_name -> bulkmover.v1.RestoreContent
-	13, // 12: bulkmover.cluster.v1.DirectoryEntry.bounds:type_name -> bulkmover.v1.RangeBounds
-	14, // 13: bulkmover.cluster.v1.DirectoryEntry.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	15, // 14: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
-	8,  // 15: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
-	8,  // 16: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 0: bulkmover.cluster.v1.ControlRecord.group:type_name -> bulkmover.cluster.v1.GroupRecord
+	7,  // 1: bulkmover.cluster.v1.ControlRecord.entry:type_name -> bulkmover.cluster.v1.DirectoryEntry
+	8,  // 2: bulkmover.cluster.v1.ControlRecord.move:type_name -> bulkmover.cluster.v1.MoveRecord
+	4,  // 3: bulkmover.cluster.v1.ControlRecord.group_changes:type_name -> bulkmover.cluster.v1.GroupChanges
+	10, // 4: bulkmover.cluster.v1.ControlRecord.group_progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	3,  // 5: bulkmover.cluster.v1.ControlRecord.operation_origins:type_name -> bulkmover.cluster.v1.OperationOrigins
+	2,  // 6: bulkmover.cluster.v1.ControlRecord.rebuild:type_name -> bulkmover.cluster.v1.ControlRebuild
+	11, // 7: bulkmover.cluster.v1.ControlRecord.balancer_settings:type_name -> bulkmover.v1.BalancerSettings
+	12, // 8: bulkmover.cluster.v1.ControlRecord.balancer_history:type_name -> bulkmover.v1.BalancerHistory
+	13, // 9: bulkmover.cluster.v1.ControlRebuild.report:type_name -> bulkmover.v1.ControlRebuildReport
+	14, // 10: bulkmover.cluster.v1.OperationOrigins.first_operations:type_name -> bulkmover.v1.OperationOrigin
+	5,  // 11: bulkmover.cluster.v1.GroupChanges.changes:type_name -> bulkmover.cluster.v1.GroupChange
+	15, // 12: bulkmover.cluster.v1.GroupRecord.nodes:type_name -> bulkmover.v1.NodeAddress
+	15, // 13: bulkmover.cluster.v1.GroupRecord.registered_nodes:type_name -> bulkmover.v1.NodeAddress
+	0,  // 14: bulkmover.cluster.v1.DirectoryEntry.state:type_name -> bulkmover.cluster.v1.DirectoryEntry.State
+	16, // 15: bulkmover.cluster.v1.DirectoryEntry.restore_content:type_name -> bulkmover.v1.RestoreContent
+	17, // 16: bulkmover.cluster.v1.DirectoryEntry.bounds:type_name -> bulkmover.v1.RangeBounds
+	18, // 17: bulkmover.cluster.v1.DirectoryEntry.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	19, // 18: bulkmover.cluster.v1.MoveRecord.move:type_name -> bulkmover.v1.Move
+	9,  // 19: bulkmover.cluster.v1.MoveRecord.source_history:type_name -> bulkmover.cluster.v1.LogHistory
+	9,  // 20: bulkmover.cluster.v1.MoveRecord.destination_history:type_name -> bulkmover.cluster.v1.LogHistory
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_control_proto_init() }
@@ -1079,15 +1216,18 @@ func file_clusterpb_control_proto_init() {
 		(*ControlRecord_GroupProgress)(nil),
 		(*ControlRecord_MinSequenceNumber)(nil),
 		(*ControlRecord_OperationOrigins)(nil),
+		(*ControlRecord_Rebuild)(nil),
+		(*ControlRecord_BalancerSettings)(nil),
+		(*ControlRecord_BalancerHistory)(nil),
 	}
-	file_clusterpb_control_proto_msgTypes[4].OneofWrappers = []any{}
+	file_clusterpb_control_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_control_proto_rawDesc), len(file_clusterpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,8 +33,12 @@ type FollowerReadReport struct {
 	LightPartition   string `protobuf:"bytes,3,opt,name=light_partition,json=lightPartition,proto3" json:"light_partition,omitempty"`
 	OrdinaryWindowNs int64  `protobuf:"varint,4,opt,name=ordinary_window_ns,json=ordinaryWindowNs,proto3" json:"ordinary_window_ns,omitempty"`
 	HeavyWindowNs    int64  `protobuf:"varint,5,opt,name=heavy_window_ns,json=heavyWindowNs,proto3" json:"heavy_window_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How slow those partitions are: 0 for not, 1 for their p99, 2 for nearly all of their calls.
+	Slowdown uint32 `protobuf:"varint,670,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
+	// The partitions whose work should let that of the light ones go first.
+	LowPriorityPartitions []string `protobuf:"bytes,671,rep,name=low_priority_partitions,json=lowPriorityPartitions,proto3" json:"low_priority_partitions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FollowerReadReport) Reset() {
@@ -102,17 +106,33 @@ func (x *FollowerReadReport) GetHeavyWindowNs() int64 {
 	return 0
 }
 
+func (x *FollowerReadReport) GetSlowdown() uint32 {
+	if x != nil {
+		return x.Slowdown
+	}
+	return 0
+}
+
+func (x *FollowerReadReport) GetLowPriorityPartitions() []string {
+	if x != nil {
+		return x.LowPriorityPartitions
+	}
+	return nil
+}
+
 var File_clusterpb_follower_reads_proto protoreflect.FileDescriptor
 
 const file_clusterpb_follower_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x1eclusterpb/follower_reads.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\"\xe0\x02\n" +
+	"\x1eclusterpb/follower_reads.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\"\xb6\x03\n" +
 	"\x12FollowerReadReport\x12I\n" +
 	"\x05loads\x18\x01 \x03(\v23.bulkmover.cluster.v1.FollowerReadReport.LoadsEntryR\x05loads\x122\n" +
 	"\x15light_partition_count\x18\x02 \x01(\rR\x13lightPartitionCount\x12'\n" +
 	"\x0flight_partition\x18\x03 \x01(\tR\x0elightPartition\x12,\n" +
 	"\x12ordinary_window_ns\x18\x04 \x01(\x03R\x10ordinaryWindowNs\x12&\n" +
-	"\x0fheavy_window_ns\x18\x05 \x01(\x03R\rheavyWindowNs\x1aL\n" +
+	"\x0fheavy_window_ns\x18\x05 \x01(\x03R\rheavyWindowNs\x12\x1b\n" +
+	"\bslowdown\x18\x9e\x05 \x01(\rR\bslowdown\x127\n" +
+	"\x17low_priority_partitions\x18\x9f\x05 \x03(\tR\x15lowPriorityPartitions\x1aL\n" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +

@@ -138,9 +138,11 @@ type LeadershipReport struct {
 	RequestedNodeId uint64 `protobuf:"varint,3,opt,name=requested_node_id,json=requestedNodeId,proto3" json:"requested_node_id,omitempty"`
 	RequestedTerm   uint64 `protobuf:"varint,4,opt,name=requested_term,json=requestedTerm,proto3" json:"requested_term,omitempty"`
 	// The recent peak of the time that the sender's goroutines wait behind its own work.
-	QueueingNs    int64 `protobuf:"varint,5,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueingNs int64 `protobuf:"varint,5,opt,name=queueing_ns,json=queueingNs,proto3" json:"queueing_ns,omitempty"`
+	// The other members that have answered the sender lately.
+	ReachedNodeIds []uint64 `protobuf:"varint,690,rep,packed,name=reached_node_ids,json=reachedNodeIds,proto3" json:"reached_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeadershipReport) Reset() {
@@ -208,6 +210,13 @@ func (x *LeadershipReport) GetQueueingNs() int64 {
 	return 0
 }
 
+func (x *LeadershipReport) GetReachedNodeIds() []uint64 {
+	if x != nil {
+		return x.ReachedNodeIds
+	}
+	return nil
+}
+
 var File_clusterpb_leadership_proto protoreflect.FileDescriptor
 
 const file_clusterpb_leadership_proto_rawDesc = "" +
@@ -221,14 +230,15 @@ const file_clusterpb_leadership_proto_rawDesc = "" +
 	"\x11load_dependent_ns\x18\x04 \x01(\x03R\x0floadDependentNs\x12\x17\n" +
 	"\arole_ns\x18\x05 \x01(\x03R\x06roleNs\x12\x14\n" +
 	"\x05cause\x18\x06 \x01(\tR\x05cause\x12\x19\n" +
-	"\bcause_ns\x18\b \x03(\x03R\acauseNs\"\xe4\x01\n" +
+	"\bcause_ns\x18\b \x03(\x03R\acauseNs\"\x8f\x02\n" +
 	"\x10LeadershipReport\x127\n" +
 	"\x05delay\x18\x01 \x01(\v2!.bulkmover.cluster.v1.DelayReportR\x05delay\x12#\n" +
 	"\rrejected_term\x18\x02 \x01(\x04R\frejectedTerm\x12*\n" +
 	"\x11requested_node_id\x18\x03 \x01(\x04R\x0frequestedNodeId\x12%\n" +
 	"\x0erequested_term\x18\x04 \x01(\x04R\rrequestedTerm\x12\x1f\n" +
 	"\vqueueing_ns\x18\x05 \x01(\x03R\n" +
-	"queueingNsB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"queueingNs\x12)\n" +
+	"\x10reached_node_ids\x18\xb2\x05 \x03(\x04R\x0ereachedNodeIdsB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_leadership_proto_rawDescOnce sync.Once

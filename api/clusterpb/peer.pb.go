@@ -181,8 +181,12 @@ type ReplicaStatus struct {
 	HeldToken *HeldToken `protobuf:"bytes,422,opt,name=held_token,json=heldToken,proto3" json:"held_token,omitempty"`
 	// Only in the answer of ExchangeStatus.
 	FollowerReads *FollowerReadReport `protobuf:"bytes,400,opt,name=follower_reads,json=followerReads,proto3" json:"follower_reads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Whether the sender is about to stop. The receiver then starts no change of members that needs the sender's vote.
+	IsShuttingDown bool `protobuf:"varint,590,opt,name=is_shutting_down,json=isShuttingDown,proto3" json:"is_shutting_down,omitempty"`
+	// Only in the answer to is_shutting_down: whether the sender's log can have an unapplied change of members.
+	IsChangingMembers bool `protobuf:"varint,591,opt,name=is_changing_members,json=isChangingMembers,proto3" json:"is_changing_members,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -446,6 +450,20 @@ func (x *ReplicaStatus) GetFollowerReads() *FollowerReadReport {
 	return nil
 }
 
+func (x *ReplicaStatus) GetIsShuttingDown() bool {
+	if x != nil {
+		return x.IsShuttingDown
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsChangingMembers() bool {
+	if x != nil {
+		return x.IsChangingMembers
+	}
+	return false
+}
+
 // PacingReport connects a group's members to its leader's pacing controller.
 type PacingReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -461,8 +479,10 @@ type PacingReport struct {
 	PauseTickCount int64 `protobuf:"varint,9,opt,name=pause_tick_count,json=pauseTickCount,proto3" json:"pause_tick_count,omitempty"`
 	// The sender's clock.
 	UnixNanoseconds int64 `protobuf:"varint,10,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The leader's factor on the durations of every member's blocks and tolerated queues. A value below 1 counts as 1.
+	TimeScale     float64 `protobuf:"fixed64,500,opt,name=time_scale,json=timeScale,proto3" json:"time_scale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PacingReport) Reset() {
@@ -544,6 +564,13 @@ func (x *PacingReport) GetUnixNanoseconds() int64 {
 	return 0
 }
 
+func (x *PacingReport) GetTimeScale() float64 {
+	if x != nil {
+		return x.TimeScale
+	}
+	return 0
+}
+
 // ReplicaMetadata is stored with the Raft log, and is lost with it.
 type ReplicaMetadata struct {
 	state              protoimpl.MessageState        `protogen:"open.v1"`
@@ -577,6 +604,8 @@ type ReplicaMetadata struct {
 	SyncMarkerPath []byte `protobuf:"bytes,80,opt,name=sync_marker_path,json=syncMarkerPath,proto3" json:"sync_marker_path,omitempty"`
 	// Present from a clean shutdown beside an absent voter until the next admission. Needs cluster version 5.
 	ShutdownToken *ShutdownToken `protobuf:"bytes,420,opt,name=shutdown_token,json=shutdownToken,proto3" json:"shutdown_token,omitempty"`
+	// The zone that each other member has last reported, by node ID. Needs cluster version 5.
+	Zones         map[uint64]string `protobuf:"bytes,590,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +748,13 @@ func (x *ReplicaMetadata) GetSyncMarkerPath() []byte {
 func (x *ReplicaMetadata) GetShutdownToken() *ShutdownToken {
 	if x != nil {
 		return x.ShutdownToken
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetZones() map[uint64]string {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -1072,8 +1108,12 @@ type GetGroupStatusRequest struct {
 	Progress *GroupProgress `protobuf:"bytes,80,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Omits the data groups of GroupInventory.registry. Cluster version 4's release ignores it.
 	OmitsRegistryGroups bool `protobuf:"varint,250,opt,name=omits_registry_groups,json=omitsRegistryGroups,proto3" json:"omits_registry_groups,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The caller's ControlRebuild.id. A group that has adopted a higher one ignores control and progress.
+	ControlRebuildId uint64 `protobuf:"varint,620,opt,name=control_rebuild_id,json=controlRebuildId,proto3" json:"control_rebuild_id,omitempty"`
+	// Requests GroupInventory.encoded_catalog.
+	IncludesCatalog bool `protobuf:"varint,621,opt,name=includes_catalog,json=includesCatalog,proto3" json:"includes_catalog,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetGroupStatusRequest) Reset() {
@@ -1137,6 +1177,20 @@ func (x *GetGroupStatusRequest) GetProgress() *GroupProgress {
 func (x *GetGroupStatusRequest) GetOmitsRegistryGroups() bool {
 	if x != nil {
 		return x.OmitsRegistryGroups
+	}
+	return false
+}
+
+func (x *GetGroupStatusRequest) GetControlRebuildId() uint64 {
+	if x != nil {
+		return x.ControlRebuildId
+	}
+	return 0
+}
+
+func (x *GetGroupStatusRequest) GetIncludesCatalog() bool {
+	if x != nil {
+		return x.IncludesCatalog
 	}
 	return false
 }
@@ -1268,7 +1322,9 @@ type GetOutgoingMoveResponse struct {
 	// Whether a majority of the voters of the move's destination has answered a call from this replica.
 	ReachesMajority bool `protobuf:"varint,4,opt,name=reaches_majority,json=reachesMajority,proto3" json:"reaches_majority,omitempty"`
 	// The group is in a forced recovery, or the move's partition is suspended. move can then have a decision that was reverted.
-	IsInRecovery  bool `protobuf:"varint,340,opt,name=is_in_recovery,json=isInRecovery,proto3" json:"is_in_recovery,omitempty"`
+	IsInRecovery bool `protobuf:"varint,340,opt,name=is_in_recovery,json=isInRecovery,proto3" json:"is_in_recovery,omitempty"`
+	// The move is aborted, and its partition has left the group since. Its destination must not delete its copy on this answer.
+	IsAbortLate   bool `protobuf:"varint,620,opt,name=is_abort_late,json=isAbortLate,proto3" json:"is_abort_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1390,13 @@ func (x *GetOutgoingMoveResponse) GetReachesMajority() bool {
 func (x *GetOutgoingMoveResponse) GetIsInRecovery() bool {
 	if x != nil {
 		return x.IsInRecovery
+	}
+	return false
+}
+
+func (x *GetOutgoingMoveResponse) GetIsAbortLate() bool {
+	if x != nil {
+		return x.IsAbortLate
 	}
 	return false
 }
@@ -1460,9 +1523,11 @@ type WatchStoreRequest struct {
 	// Makes the receiver scan its records for digest_correction, if its summary is provisional.
 	RequestsDigestScan bool `protobuf:"varint,310,opt,name=requests_digest_scan,json=requestsDigestScan,proto3" json:"requests_digest_scan,omitempty"`
 	// When set, the report counts the stores that splits have made of this move's records.
-	OriginMoveId  uint64 `protobuf:"varint,311,opt,name=origin_move_id,json=originMoveId,proto3" json:"origin_move_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginMoveId uint64 `protobuf:"varint,311,opt,name=origin_move_id,json=originMoveId,proto3" json:"origin_move_id,omitempty"`
+	// Starts or renews this preparation of the partition's store, if the group owns the partition.
+	RequestedPreparation Preparation `protobuf:"varint,530,opt,name=requested_preparation,json=requestedPreparation,proto3,enum=bulkmover.cluster.v1.Preparation" json:"requested_preparation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WatchStoreRequest) Reset() {
@@ -1558,6 +1623,13 @@ func (x *WatchStoreRequest) GetOriginMoveId() uint64 {
 	return 0
 }
 
+func (x *WatchStoreRequest) GetRequestedPreparation() Preparation {
+	if x != nil {
+		return x.RequestedPreparation
+	}
+	return Preparation_PREPARATION_NONE
+}
+
 type StoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The catalog's applied index, and its content for this partition and store.
@@ -1613,8 +1685,12 @@ type StoreReport struct {
 	// The stores of the request's origin_move_id, and how many of them this replica has read back since its activation.
 	DerivedStoreCount         uint32 `protobuf:"varint,311,opt,name=derived_store_count,json=derivedStoreCount,proto3" json:"derived_store_count,omitempty"`
 	ReadBackDerivedStoreCount uint32 `protobuf:"varint,312,opt,name=read_back_derived_store_count,json=readBackDerivedStoreCount,proto3" json:"read_back_derived_store_count,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Absent unless the requested preparation has started.
+	PreparationStatus *PreparationStatus `protobuf:"bytes,530,opt,name=preparation_status,json=preparationStatus,proto3" json:"preparation_status,omitempty"`
+	// For how long the copy has been able neither to apply its next command nor to restore its damage.
+	BlockedMs     uint64 `protobuf:"varint,520,opt,name=blocked_ms,json=blockedMs,proto3" json:"blocked_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1853,6 +1929,20 @@ func (x *StoreReport) GetDerivedStoreCount() uint32 {
 func (x *StoreReport) GetReadBackDerivedStoreCount() uint32 {
 	if x != nil {
 		return x.ReadBackDerivedStoreCount
+	}
+	return 0
+}
+
+func (x *StoreReport) GetPreparationStatus() *PreparationStatus {
+	if x != nil {
+		return x.PreparationStatus
+	}
+	return nil
+}
+
+func (x *StoreReport) GetBlockedMs() uint64 {
+	if x != nil {
+		return x.BlockedMs
 	}
 	return 0
 }
@@ -2373,9 +2463,11 @@ type StageFileRequest struct {
 	// Another receiver of the file, which forwards it while it arrives there. The holder is the fallback.
 	Forwarder *EncodedPeerAddress `protobuf:"bytes,9,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
 	// Whether another receiver has this node as its forwarder.
-	IsForwarded   bool `protobuf:"varint,10,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForwarded bool `protobuf:"varint,10,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// How long the receiver waits for the forwarder in all, if that is longer than its default of 3 s.
+	ForwarderTimeoutMs uint64 `protobuf:"varint,520,opt,name=forwarder_timeout_ms,json=forwarderTimeoutMs,proto3" json:"forwarder_timeout_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StageFileRequest) Reset() {
@@ -2469,6 +2561,13 @@ func (x *StageFileRequest) GetIsForwarded() bool {
 		return x.IsForwarded
 	}
 	return false
+}
+
+func (x *StageFileRequest) GetForwarderTimeoutMs() uint64 {
+	if x != nil {
+		return x.ForwarderTimeoutMs
+	}
+	return 0
 }
 
 type LimitStagingRateRequest struct {
@@ -2709,7 +2808,7 @@ type WarmCacheRequest_Reads struct {
 
 func (x *WarmCacheRequest_Reads) Reset() {
 	*x = WarmCacheRequest_Reads{}
-	mi := &file_clusterpb_peer_proto_msgTypes[31]
+	mi := &file_clusterpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2820,7 @@ func (x *WarmCacheRequest_Reads) String() string {
 func (*WarmCacheRequest_Reads) ProtoMessage() {}
 
 func (x *WarmCacheRequest_Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[31]
+	mi := &file_clusterpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2872,7 @@ type ExportRequest_Changes struct {
 
 func (x *ExportRequest_Changes) Reset() {
 	*x = ExportRequest_Changes{}
-	mi := &file_clusterpb_peer_proto_msgTypes[32]
+	mi := &file_clusterpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2884,7 @@ func (x *ExportRequest_Changes) String() string {
 func (*ExportRequest_Changes) ProtoMessage() {}
 
 func (x *ExportRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_peer_proto_msgTypes[32]
+	mi := &file_clusterpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2934,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1eclusterpb/follower_reads.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\x1a\x1eclusterpb/shutdown_token.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xd6\r\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xb2\x0e\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2875,10 +2974,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\roffered_token\x18\xa5\x03 \x01(\v2#.bulkmover.cluster.v1.ShutdownTokenR\fofferedToken\x12?\n" +
 	"\n" +
 	"held_token\x18\xa6\x03 \x01(\v2\x1f.bulkmover.cluster.v1.HeldTokenR\theldToken\x12P\n" +
-	"\x0efollower_reads\x18\x90\x03 \x01(\v2(.bulkmover.cluster.v1.FollowerReadReportR\rfollowerReads\x1an\n" +
+	"\x0efollower_reads\x18\x90\x03 \x01(\v2(.bulkmover.cluster.v1.FollowerReadReportR\rfollowerReads\x12)\n" +
+	"\x10is_shutting_down\x18\xce\x04 \x01(\bR\x0eisShuttingDown\x12/\n" +
+	"\x13is_changing_members\x18\xcf\x04 \x01(\bR\x11isChangingMembers\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xc0\x02\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe0\x02\n" +
 	"\fPacingReport\x121\n" +
 	"\x15used_bytes_per_second\x18\x01 \x01(\x01R\x12usedBytesPerSecond\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x123\n" +
@@ -2887,7 +2988,9 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +
-	" \x01(\x03R\x0funixNanosecondsJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf5\a\n" +
+	" \x01(\x03R\x0funixNanoseconds\x12\x1e\n" +
+	"\n" +
+	"time_scale\x18\xf4\x03 \x01(\x01R\ttimeScaleJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf8\b\n" +
 	"\x0fReplicaMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2906,10 +3009,15 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x11unproven_start_id\x18\x14 \x01(\x04R\x0funprovenStartId\x12*\n" +
 	"\x11restored_node_ids\x18\x15 \x03(\x04R\x0frestoredNodeIds\x12(\n" +
 	"\x10sync_marker_path\x18P \x01(\fR\x0esyncMarkerPath\x12K\n" +
-	"\x0eshutdown_token\x18\xa4\x03 \x01(\v2#.bulkmover.cluster.v1.ShutdownTokenR\rshutdownToken\x1an\n" +
+	"\x0eshutdown_token\x18\xa4\x03 \x01(\v2#.bulkmover.cluster.v1.ShutdownTokenR\rshutdownToken\x12G\n" +
+	"\x05zones\x18\xce\x04 \x03(\v20.bulkmover.cluster.v1.ReplicaMetadata.ZonesEntryR\x05zones\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
 	"\x10AcceptedRecovery\x12;\n" +
 	"\n" +
 	"vote_floor\x18\x01 \x01(\v2\x1c.bulkmover.cluster.v1.LogEndR\tvoteFloor\x12+\n" +
@@ -2935,26 +3043,29 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12(\n" +
-	"\x10store_last_index\x18\x03 \x01(\x04R\x0estoreLastIndex\"\xca\x02\n" +
+	"\x10store_last_index\x18\x03 \x01(\x04R\x0estoreLastIndex\"\xa5\x03\n" +
 	"\x15GetGroupStatusRequest\x12<\n" +
 	"\acontrol\x18\x01 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\acontrol\x124\n" +
 	"\x16lists_owned_partitions\x18\x02 \x01(\bR\x14listsOwnedPartitions\x12G\n" +
 	"\rrelayed_group\x18\x03 \x01(\v2\".bulkmover.cluster.v1.GroupAddressR\frelayedGroup\x12?\n" +
 	"\bprogress\x18P \x01(\v2#.bulkmover.cluster.v1.GroupProgressR\bprogress\x123\n" +
-	"\x15omits_registry_groups\x18\xfa\x01 \x01(\bR\x13omitsRegistryGroups\"9\n" +
+	"\x15omits_registry_groups\x18\xfa\x01 \x01(\bR\x13omitsRegistryGroups\x12-\n" +
+	"\x12control_rebuild_id\x18\xec\x04 \x01(\x04R\x10controlRebuildId\x12*\n" +
+	"\x10includes_catalog\x18\xed\x04 \x01(\bR\x0fincludesCatalog\"9\n" +
 	"\x19DescribePartitionsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"\xa1\x01\n" +
 	"\x16GetOutgoingMoveRequest\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12%\n" +
 	"\x0erequire_leader\x18\x02 \x01(\bR\rrequireLeader\x12-\n" +
 	"\x12probes_destination\x18\x03 \x01(\bR\x11probesDestination\x12\x18\n" +
-	"\await_ms\x18\xaa\x01 \x01(\x04R\x06waitMs\"\x80\x02\n" +
+	"\await_ms\x18\xaa\x01 \x01(\x04R\x06waitMs\"\xa5\x02\n" +
 	"\x17GetOutgoingMoveResponse\x126\n" +
 	"\x04move\x18\x01 \x01(\v2\".bulkmover.cluster.v1.OutgoingMoveR\x04move\x126\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1a.bulkmover.v1.MoveProgressR\bprogress\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12)\n" +
 	"\x10reaches_majority\x18\x04 \x01(\bR\x0freachesMajority\x12%\n" +
-	"\x0eis_in_recovery\x18\xd4\x02 \x01(\bR\fisInRecovery\"E\n" +
+	"\x0eis_in_recovery\x18\xd4\x02 \x01(\bR\fisInRecovery\x12#\n" +
+	"\ris_abort_late\x18\xec\x04 \x01(\bR\visAbortLate\"E\n" +
 	"\x12VerifyStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x01\n" +
@@ -2962,7 +3073,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"maintained\x18\x01 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\n" +
 	"maintained\x127\n" +
-	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\xea\x02\n" +
+	"\ascanned\x18\x02 \x01(\v2\x1d.bulkmover.cluster.v1.SummaryR\ascanned\"\xc3\x03\n" +
 	"\x11WatchStoreRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x1f\n" +
@@ -2973,7 +3084,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x16estimate_written_bytes\x18\x06 \x01(\bR\x14estimateWrittenBytes\x12'\n" +
 	"\x0frequests_rescan\x18\x14 \x01(\bR\x0erequestsRescan\x121\n" +
 	"\x14requests_digest_scan\x18\xb6\x02 \x01(\bR\x12requestsDigestScan\x12%\n" +
-	"\x0eorigin_move_id\x18\xb7\x02 \x01(\x04R\foriginMoveIdJ\x04\b\x15\x10\x16\"\xcd\v\n" +
+	"\x0eorigin_move_id\x18\xb7\x02 \x01(\x04R\foriginMoveId\x12W\n" +
+	"\x15requested_preparation\x18\x92\x04 \x01(\x0e2!.bulkmover.cluster.v1.PreparationR\x14requestedPreparationJ\x04\b\x15\x10\x16\"\xc6\f\n" +
 	"\vStoreReport\x12#\n" +
 	"\rcatalog_index\x18\x01 \x01(\x04R\fcatalogIndex\x126\n" +
 	"\amembers\x18\x02 \x03(\v2\x1c.bulkmover.cluster.v1.MemberR\amembers\x12C\n" +
@@ -3008,7 +3120,10 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x11keeps_disk_margin\x18\xdc\x01 \x01(\bR\x0fkeepsDiskMargin\x12T\n" +
 	"\x11digest_correction\x18\xb6\x02 \x01(\v2&.bulkmover.cluster.v1.DigestCorrectionR\x10digestCorrection\x12/\n" +
 	"\x13derived_store_count\x18\xb7\x02 \x01(\rR\x11derivedStoreCount\x12A\n" +
-	"\x1dread_back_derived_store_count\x18\xb8\x02 \x01(\rR\x19readBackDerivedStoreCountJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x81\x01\n" +
+	"\x1dread_back_derived_store_count\x18\xb8\x02 \x01(\rR\x19readBackDerivedStoreCount\x12W\n" +
+	"\x12preparation_status\x18\x92\x04 \x01(\v2'.bulkmover.cluster.v1.PreparationStatusR\x11preparationStatus\x12\x1e\n" +
+	"\n" +
+	"blocked_ms\x18\x88\x04 \x01(\x04R\tblockedMsJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\x81\x01\n" +
 	"\rChangeBacklog\x12\x1f\n" +
 	"\vindex_bytes\x18\x01 \x01(\x04R\n" +
 	"indexBytes\x12#\n" +
@@ -3049,7 +3164,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x12EncodedPeerAddress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1b\n" +
-	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\xd3\x03\n" +
+	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\x86\x04\n" +
 	"\x10StageFileRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12.\n" +
 	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12@\n" +
@@ -3060,7 +3175,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\b \x01(\x04R\flogicalBytes\x12F\n" +
 	"\tforwarder\x18\t \x01(\v2(.bulkmover.cluster.v1.EncodedPeerAddressR\tforwarder\x12!\n" +
 	"\fis_forwarded\x18\n" +
-	" \x01(\bR\visForwardedJ\x04\b\x03\x10\x04\"e\n" +
+	" \x01(\bR\visForwarded\x121\n" +
+	"\x14forwarder_timeout_ms\x18\x88\x04 \x01(\x04R\x12forwarderTimeoutMsJ\x04\b\x03\x10\x04\"e\n" +
 	"\x17LimitStagingRateRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12/\n" +
 	"\x14max_bytes_per_second\x18\x02 \x01(\x04R\x11maxBytesPerSecond\"\x96\x01\n" +
@@ -3095,7 +3211,7 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                     // 0: bulkmover.cluster.v1.Priority
 	(*RaftBatch)(nil),                 // 1: bulkmover.cluster.v1.RaftBatch
@@ -3129,94 +3245,100 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*ApplyRepairRequest)(nil),        // 29: bulkmover.cluster.v1.ApplyRepairRequest
 	nil,                               // 30: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
 	nil,                               // 31: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	(*WarmCacheRequest_Reads)(nil),    // 32: bulkmover.cluster.v1.WarmCacheRequest.Reads
-	(*ExportRequest_Changes)(nil),     // 33: bulkmover.cluster.v1.ExportRequest.Changes
-	(*Member)(nil),                    // 34: bulkmover.cluster.v1.Member
-	(*messagepb.NodeStatus)(nil),      // 35: bulkmover.v1.NodeStatus
-	(*LeadershipReport)(nil),          // 36: bulkmover.cluster.v1.LeadershipReport
-	(*LogPosition)(nil),               // 37: bulkmover.cluster.v1.LogPosition
-	(*ShutdownToken)(nil),             // 38: bulkmover.cluster.v1.ShutdownToken
-	(*HeldToken)(nil),                 // 39: bulkmover.cluster.v1.HeldToken
-	(*FollowerReadReport)(nil),        // 40: bulkmover.cluster.v1.FollowerReadReport
-	(*LogState)(nil),                  // 41: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),              // 42: bulkmover.cluster.v1.GroupAddress
-	(*GroupProgress)(nil),             // 43: bulkmover.cluster.v1.GroupProgress
-	(*OutgoingMove)(nil),              // 44: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),    // 45: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                   // 46: bulkmover.cluster.v1.Summary
-	(*PartitionRecord)(nil),           // 47: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),               // 48: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                // 49: bulkmover.cluster.v1.StoreState
-	(*DigestCorrection)(nil),          // 50: bulkmover.cluster.v1.DigestCorrection
-	(*KeyRange)(nil),                  // 51: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 52: bulkmover.cluster.v1.Transfer
-	(*messagepb.Mutation)(nil),        // 53: bulkmover.v1.Mutation
-	(*File)(nil),                      // 54: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 55: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 56: bulkmover.cluster.v1.SnapshotBound
+	nil,                               // 32: bulkmover.cluster.v1.ReplicaMetadata.ZonesEntry
+	(*WarmCacheRequest_Reads)(nil),    // 33: bulkmover.cluster.v1.WarmCacheRequest.Reads
+	(*ExportRequest_Changes)(nil),     // 34: bulkmover.cluster.v1.ExportRequest.Changes
+	(*Member)(nil),                    // 35: bulkmover.cluster.v1.Member
+	(*messagepb.NodeStatus)(nil),      // 36: bulkmover.v1.NodeStatus
+	(*LeadershipReport)(nil),          // 37: bulkmover.cluster.v1.LeadershipReport
+	(*LogPosition)(nil),               // 38: bulkmover.cluster.v1.LogPosition
+	(*ShutdownToken)(nil),             // 39: bulkmover.cluster.v1.ShutdownToken
+	(*HeldToken)(nil),                 // 40: bulkmover.cluster.v1.HeldToken
+	(*FollowerReadReport)(nil),        // 41: bulkmover.cluster.v1.FollowerReadReport
+	(*LogState)(nil),                  // 42: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),              // 43: bulkmover.cluster.v1.GroupAddress
+	(*GroupProgress)(nil),             // 44: bulkmover.cluster.v1.GroupProgress
+	(*OutgoingMove)(nil),              // 45: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 46: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 47: bulkmover.cluster.v1.Summary
+	(Preparation)(0),                  // 48: bulkmover.cluster.v1.Preparation
+	(*PartitionRecord)(nil),           // 49: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 50: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 51: bulkmover.cluster.v1.StoreState
+	(*DigestCorrection)(nil),          // 52: bulkmover.cluster.v1.DigestCorrection
+	(*PreparationStatus)(nil),         // 53: bulkmover.cluster.v1.PreparationStatus
+	(*KeyRange)(nil),                  // 54: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 55: bulkmover.cluster.v1.Transfer
+	(*messagepb.Mutation)(nil),        // 56: bulkmover.v1.Mutation
+	(*File)(nil),                      // 57: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 58: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 59: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	34, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
-	34, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	35, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
+	35, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
 	30, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	35, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	36, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
 	3,  // 4: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	36, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
-	34, // 6: bulkmover.cluster.v1.ReplicaStatus.newest_members:type_name -> bulkmover.cluster.v1.Member
-	37, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
-	38, // 8: bulkmover.cluster.v1.ReplicaStatus.offered_token:type_name -> bulkmover.cluster.v1.ShutdownToken
-	39, // 9: bulkmover.cluster.v1.ReplicaStatus.held_token:type_name -> bulkmover.cluster.v1.HeldToken
-	40, // 10: bulkmover.cluster.v1.ReplicaStatus.follower_reads:type_name -> bulkmover.cluster.v1.FollowerReadReport
-	34, // 11: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	37, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
+	35, // 6: bulkmover.cluster.v1.ReplicaStatus.newest_members:type_name -> bulkmover.cluster.v1.Member
+	38, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
+	39, // 8: bulkmover.cluster.v1.ReplicaStatus.offered_token:type_name -> bulkmover.cluster.v1.ShutdownToken
+	40, // 9: bulkmover.cluster.v1.ReplicaStatus.held_token:type_name -> bulkmover.cluster.v1.HeldToken
+	41, // 10: bulkmover.cluster.v1.ReplicaStatus.follower_reads:type_name -> bulkmover.cluster.v1.FollowerReadReport
+	35, // 11: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
 	31, // 12: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	34, // 13: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	41, // 14: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	35, // 13: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	42, // 14: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
 	7,  // 15: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
 	5,  // 16: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
-	38, // 17: bulkmover.cluster.v1.ReplicaMetadata.shutdown_token:type_name -> bulkmover.cluster.v1.ShutdownToken
-	6,  // 18: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
-	37, // 19: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
-	32, // 20: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
-	42, // 21: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	42, // 22: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
-	43, // 23: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
-	44, // 24: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	45, // 25: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	46, // 26: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	46, // 27: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	34, // 28: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	47, // 29: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	48, // 30: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	49, // 31: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	19, // 32: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	46, // 33: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
-	49, // 34: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
-	50, // 35: bulkmover.cluster.v1.StoreReport.digest_correction:type_name -> bulkmover.cluster.v1.DigestCorrection
-	51, // 36: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	51, // 37: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	51, // 38: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	33, // 39: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 40: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	52, // 41: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	49, // 42: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	53, // 43: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	54, // 44: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	54, // 45: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	25, // 46: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 47: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	25, // 48: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	23, // 49: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	52, // 50: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	49, // 51: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	49, // 52: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
-	55, // 53: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	55, // 54: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	56, // 55: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	39, // 17: bulkmover.cluster.v1.ReplicaMetadata.shutdown_token:type_name -> bulkmover.cluster.v1.ShutdownToken
+	32, // 18: bulkmover.cluster.v1.ReplicaMetadata.zones:type_name -> bulkmover.cluster.v1.ReplicaMetadata.ZonesEntry
+	6,  // 19: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
+	38, // 20: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
+	33, // 21: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	43, // 22: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	43, // 23: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
+	44, // 24: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	45, // 25: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	46, // 26: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	47, // 27: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	47, // 28: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	48, // 29: bulkmover.cluster.v1.WatchStoreRequest.requested_preparation:type_name -> bulkmover.cluster.v1.Preparation
+	35, // 30: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	49, // 31: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	50, // 32: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	51, // 33: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	19, // 34: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	47, // 35: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
+	51, // 36: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
+	52, // 37: bulkmover.cluster.v1.StoreReport.digest_correction:type_name -> bulkmover.cluster.v1.DigestCorrection
+	53, // 38: bulkmover.cluster.v1.StoreReport.preparation_status:type_name -> bulkmover.cluster.v1.PreparationStatus
+	54, // 39: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	54, // 40: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	54, // 41: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	34, // 42: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 43: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	55, // 44: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	51, // 45: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	56, // 46: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	57, // 47: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	57, // 48: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	25, // 49: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 50: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	25, // 51: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	23, // 52: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	55, // 53: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	51, // 54: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	51, // 55: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
+	58, // 56: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	58, // 57: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	59, // 58: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -3246,7 +3368,7 @@ func file_clusterpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Preparation is the work that a replica does before a command, so that the command pauses its range only briefly.
+type Preparation int32
+
+const (
+	Preparation_PREPARATION_NONE Preparation = 0
+	// Links the store's tables for its next clone.
+	Preparation_PREPARATION_SPLIT Preparation = 1
+	// Builds the files that the lower neighbor of the store ingests.
+	Preparation_PREPARATION_MERGE Preparation = 2
+)
+
+// Enum value maps for Preparation.
+var (
+	Preparation_name = map[int32]string{
+		0: "PREPARATION_NONE",
+		1: "PREPARATION_SPLIT",
+		2: "PREPARATION_MERGE",
+	}
+	Preparation_value = map[string]int32{
+		"PREPARATION_NONE":  0,
+		"PREPARATION_SPLIT": 1,
+		"PREPARATION_MERGE": 2,
+	}
+)
+
+func (x Preparation) Enum() *Preparation {
+	p := new(Preparation)
+	*p = x
+	return p
+}
+
+func (x Preparation) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Preparation) Descriptor() protoreflect.EnumDescriptor {
+	return file_clusterpb_split_proto_enumTypes[0].Descriptor()
+}
+
+func (Preparation) Type() protoreflect.EnumType {
+	return &file_clusterpb_split_proto_enumTypes[0]
+}
+
+func (x Preparation) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Preparation.Descriptor instead.
+func (Preparation) EnumDescriptor() ([]byte, []int) {
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{0}
+}
+
 // RangeDescriptor is the part of a store's record that a move carries to its destination.
 type RangeDescriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -479,6 +531,285 @@ func (x *AdjustDigest) GetIsCounterpartExact() bool {
 	return false
 }
 
+// PreparationStatus describes a preparation that is running, ready or failed.
+type PreparationStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReady bool                   `protobuf:"varint,1,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	// Empty unless the preparation has failed.
+	Failure       string `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparationStatus) Reset() {
+	*x = PreparationStatus{}
+	mi := &file_clusterpb_split_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparationStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparationStatus) ProtoMessage() {}
+
+func (x *PreparationStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_split_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparationStatus.ProtoReflect.Descriptor instead.
+func (*PreparationStatus) Descriptor() ([]byte, []int) {
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PreparationStatus) GetIsReady() bool {
+	if x != nil {
+		return x.IsReady
+	}
+	return false
+}
+
+func (x *PreparationStatus) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+// MergePartitions gives the keys of upper_partition to partition, whose bounds end where those begin. It is idempotent
+// while the group owns the result. A DiscardIncoming for upper_partition and id fences it.
+type MergePartitions struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Partition      string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	UpperPartition string                 `protobuf:"bytes,2,opt,name=upper_partition,json=upperPartition,proto3" json:"upper_partition,omitempty"`
+	Id             uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	// As in CreatePartition.
+	OriginStartId uint64 `protobuf:"varint,4,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergePartitions) Reset() {
+	*x = MergePartitions{}
+	mi := &file_clusterpb_split_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergePartitions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergePartitions) ProtoMessage() {}
+
+func (x *MergePartitions) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_split_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergePartitions.ProtoReflect.Descriptor instead.
+func (*MergePartitions) Descriptor() ([]byte, []int) {
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MergePartitions) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *MergePartitions) GetUpperPartition() string {
+	if x != nil {
+		return x.UpperPartition
+	}
+	return ""
+}
+
+func (x *MergePartitions) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MergePartitions) GetOriginStartId() uint64 {
+	if x != nil {
+		return x.OriginStartId
+	}
+	return 0
+}
+
+// MergeSource marks the store of the upper range of a merge. It has no further command, and stays until enough replicas
+// have given its records to the lower range's store.
+type MergeSource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TargetStoreId uint64                 `protobuf:"varint,1,opt,name=target_store_id,json=targetStoreId,proto3" json:"target_store_id,omitempty"`
+	// The log index of the merge.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeSource) Reset() {
+	*x = MergeSource{}
+	mi := &file_clusterpb_split_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeSource) ProtoMessage() {}
+
+func (x *MergeSource) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_split_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeSource.ProtoReflect.Descriptor instead.
+func (*MergeSource) Descriptor() ([]byte, []int) {
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MergeSource) GetTargetStoreId() uint64 {
+	if x != nil {
+		return x.TargetStoreId
+	}
+	return 0
+}
+
+func (x *MergeSource) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// MergeRedirect is what remains of the name of a merge's upper range.
+type MergeRedirect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lower range's name.
+	Partition     string `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	StartKey      []byte `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRedirect) Reset() {
+	*x = MergeRedirect{}
+	mi := &file_clusterpb_split_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRedirect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRedirect) ProtoMessage() {}
+
+func (x *MergeRedirect) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_split_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRedirect.ProtoReflect.Descriptor instead.
+func (*MergeRedirect) Descriptor() ([]byte, []int) {
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MergeRedirect) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *MergeRedirect) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+// ReleaseMergeSource deletes a store that has a MergeSource. It has no effect on any other.
+type ReleaseMergeSource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseMergeSource) Reset() {
+	*x = ReleaseMergeSource{}
+	mi := &file_clusterpb_split_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseMergeSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseMergeSource) ProtoMessage() {}
+
+func (x *ReleaseMergeSource) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_split_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseMergeSource.ProtoReflect.Descriptor instead.
+func (*ReleaseMergeSource) Descriptor() ([]byte, []int) {
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReleaseMergeSource) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
 type SplitHistory_Ancestor struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -490,7 +821,7 @@ type SplitHistory_Ancestor struct {
 
 func (x *SplitHistory_Ancestor) Reset() {
 	*x = SplitHistory_Ancestor{}
-	mi := &file_clusterpb_split_proto_msgTypes[6]
+	mi := &file_clusterpb_split_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +833,7 @@ func (x *SplitHistory_Ancestor) String() string {
 func (*SplitHistory_Ancestor) ProtoMessage() {}
 
 func (x *SplitHistory_Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_split_proto_msgTypes[6]
+	mi := &file_clusterpb_split_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +910,27 @@ const file_clusterpb_split_proto_rawDesc = "" +
 	"correction\x18\x02 \x01(\v2&.bulkmover.cluster.v1.DigestCorrectionR\n" +
 	"correction\x120\n" +
 	"\x14counterpart_store_id\x18\x03 \x01(\x04R\x12counterpartStoreId\x120\n" +
-	"\x14is_counterpart_exact\x18\x04 \x01(\bR\x12isCounterpartExactB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x14is_counterpart_exact\x18\x04 \x01(\bR\x12isCounterpartExact\"H\n" +
+	"\x11PreparationStatus\x12\x19\n" +
+	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\"\x90\x01\n" +
+	"\x0fMergePartitions\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12'\n" +
+	"\x0fupper_partition\x18\x02 \x01(\tR\x0eupperPartition\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12&\n" +
+	"\x0forigin_start_id\x18\x04 \x01(\x04R\roriginStartId\"K\n" +
+	"\vMergeSource\x12&\n" +
+	"\x0ftarget_store_id\x18\x01 \x01(\x04R\rtargetStoreId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"J\n" +
+	"\rMergeRedirect\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"/\n" +
+	"\x12ReleaseMergeSource\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId*Q\n" +
+	"\vPreparation\x12\x14\n" +
+	"\x10PREPARATION_NONE\x10\x00\x12\x15\n" +
+	"\x11PREPARATION_SPLIT\x10\x01\x12\x15\n" +
+	"\x11PREPARATION_MERGE\x10\x02B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_split_proto_rawDescOnce sync.Once
@@ -593,32 +944,39 @@ func file_clusterpb_split_proto_rawDescGZIP() []byte {
 	return file_clusterpb_split_proto_rawDescData
 }
 
-var file_clusterpb_split_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_clusterpb_split_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_clusterpb_split_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_clusterpb_split_proto_goTypes = []any{
-	(*RangeDescriptor)(nil),        // 0: bulkmover.cluster.v1.RangeDescriptor
-	(*SplitHistory)(nil),           // 1: bulkmover.cluster.v1.SplitHistory
-	(*SplitPartition)(nil),         // 2: bulkmover.cluster.v1.SplitPartition
-	(*SetAtomicPrefix)(nil),        // 3: bulkmover.cluster.v1.SetAtomicPrefix
-	(*DigestCorrection)(nil),       // 4: bulkmover.cluster.v1.DigestCorrection
-	(*AdjustDigest)(nil),           // 5: bulkmover.cluster.v1.AdjustDigest
-	(*SplitHistory_Ancestor)(nil),  // 6: bulkmover.cluster.v1.SplitHistory.Ancestor
-	(*messagepb.RangeBounds)(nil),  // 7: bulkmover.v1.RangeBounds
-	(*messagepb.AtomicPrefix)(nil), // 8: bulkmover.v1.AtomicPrefix
-	(*Summary)(nil),                // 9: bulkmover.cluster.v1.Summary
+	(Preparation)(0),               // 0: bulkmover.cluster.v1.Preparation
+	(*RangeDescriptor)(nil),        // 1: bulkmover.cluster.v1.RangeDescriptor
+	(*SplitHistory)(nil),           // 2: bulkmover.cluster.v1.SplitHistory
+	(*SplitPartition)(nil),         // 3: bulkmover.cluster.v1.SplitPartition
+	(*SetAtomicPrefix)(nil),        // 4: bulkmover.cluster.v1.SetAtomicPrefix
+	(*DigestCorrection)(nil),       // 5: bulkmover.cluster.v1.DigestCorrection
+	(*AdjustDigest)(nil),           // 6: bulkmover.cluster.v1.AdjustDigest
+	(*PreparationStatus)(nil),      // 7: bulkmover.cluster.v1.PreparationStatus
+	(*MergePartitions)(nil),        // 8: bulkmover.cluster.v1.MergePartitions
+	(*MergeSource)(nil),            // 9: bulkmover.cluster.v1.MergeSource
+	(*MergeRedirect)(nil),          // 10: bulkmover.cluster.v1.MergeRedirect
+	(*ReleaseMergeSource)(nil),     // 11: bulkmover.cluster.v1.ReleaseMergeSource
+	(*SplitHistory_Ancestor)(nil),  // 12: bulkmover.cluster.v1.SplitHistory.Ancestor
+	(*messagepb.RangeBounds)(nil),  // 13: bulkmover.v1.RangeBounds
+	(*messagepb.AtomicPrefix)(nil), // 14: bulkmover.v1.AtomicPrefix
+	(*Summary)(nil),                // 15: bulkmover.cluster.v1.Summary
 }
 var file_clusterpb_split_proto_depIdxs = []int32{
-	7, // 0: bulkmover.cluster.v1.RangeDescriptor.bounds:type_name -> bulkmover.v1.RangeBounds
-	8, // 1: bulkmover.cluster.v1.RangeDescriptor.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	6, // 2: bulkmover.cluster.v1.SplitHistory.ancestors:type_name -> bulkmover.cluster.v1.SplitHistory.Ancestor
-	8, // 3: bulkmover.cluster.v1.SplitPartition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	8, // 4: bulkmover.cluster.v1.SetAtomicPrefix.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	9, // 5: bulkmover.cluster.v1.DigestCorrection.difference:type_name -> bulkmover.cluster.v1.Summary
-	4, // 6: bulkmover.cluster.v1.AdjustDigest.correction:type_name -> bulkmover.cluster.v1.DigestCorrection
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	13, // 0: bulkmover.cluster.v1.RangeDescriptor.bounds:type_name -> bulkmover.v1.RangeBounds
+	14, // 1: bulkmover.cluster.v1.RangeDescriptor.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	12, // 2: bulkmover.cluster.v1.SplitHistory.ancestors:type_name -> bulkmover.cluster.v1.SplitHistory.Ancestor
+	14, // 3: bulkmover.cluster.v1.SplitPartition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	14, // 4: bulkmover.cluster.v1.SetAtomicPrefix.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	15, // 5: bulkmover.cluster.v1.DigestCorrection.difference:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 6: bulkmover.cluster.v1.AdjustDigest.correction:type_name -> bulkmover.cluster.v1.DigestCorrection
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_split_proto_init() }
@@ -632,13 +990,14 @@ func file_clusterpb_split_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_split_proto_rawDesc), len(file_clusterpb_split_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_clusterpb_split_proto_goTypes,
 		DependencyIndexes: file_clusterpb_split_proto_depIdxs,
+		EnumInfos:         file_clusterpb_split_proto_enumTypes,
 		MessageInfos:      file_clusterpb_split_proto_msgTypes,
 	}.Build()
 	File_clusterpb_split_proto = out.File

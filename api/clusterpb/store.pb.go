@@ -489,11 +489,13 @@ type StoreState struct {
 	RecordCheck *RecordCheck `protobuf:"bytes,100,opt,name=record_check,json=recordCheck,proto3" json:"record_check,omitempty"`
 	// The store has no record outside these; absent for all keys. Its coverage includes the keys outside them.
 	Bounds *messagepb.RangeBounds `protobuf:"bytes,310,opt,name=bounds,proto3" json:"bounds,omitempty"`
-	// The index of the latest split in this group's log that has narrowed bounds; 0 if none. The change index does not
-	// list the keys that a split removes.
-	SplitIndex    uint64 `protobuf:"varint,311,opt,name=split_index,json=splitIndex,proto3" json:"split_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The index of the latest split or merge in this group's log that has changed bounds; 0 if none. The change index does
+	// not list the keys that a split removes, and a merge raises its floor.
+	SplitIndex uint64 `protobuf:"varint,311,opt,name=split_index,json=splitIndex,proto3" json:"split_index,omitempty"`
+	// True between the two steps of a merge. The store then has records past the end of bounds, which nobody may read.
+	HasUnmergedRecords bool `protobuf:"varint,530,opt,name=has_unmerged_records,json=hasUnmergedRecords,proto3" json:"has_unmerged_records,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreState) Reset() {
@@ -643,6 +645,13 @@ func (x *StoreState) GetSplitIndex() uint64 {
 		return x.SplitIndex
 	}
 	return 0
+}
+
+func (x *StoreState) GetHasUnmergedRecords() bool {
+	if x != nil {
+		return x.HasUnmergedRecords
+	}
+	return false
 }
 
 // RecordCheck is the progress of a scan of all records that holds no snapshot between its steps.
@@ -1334,7 +1343,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe7\x06\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9a\a\n" +
 	"\n" +
 	"StoreState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
@@ -1356,7 +1365,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\frecord_check\x18d \x01(\v2!.bulkmover.cluster.v1.RecordCheckR\vrecordCheck\x122\n" +
 	"\x06bounds\x18\xb6\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12 \n" +
 	"\vsplit_index\x18\xb7\x02 \x01(\x04R\n" +
-	"splitIndex\"\x8d\x02\n" +
+	"splitIndex\x121\n" +
+	"\x14has_unmerged_records\x18\x92\x04 \x01(\bR\x12hasUnmergedRecords\"\x8d\x02\n" +
 	"\vRecordCheck\x12(\n" +
 	"\x10pass_start_index\x18\x01 \x01(\x04R\x0epassStartIndex\x12\x1f\n" +
 	"\vchecked_end\x18\x02 \x01(\fR\n" +

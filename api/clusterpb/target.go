@@ -2,6 +2,7 @@ package clusterpb
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
@@ -15,6 +16,9 @@ type Target struct {
 	ClusterID                           string
 	Group, NodeID                       uint64
 }
+
+// NoGroup is the group of a spare, which takes the calls that name its node ID in any group.
+const NoGroup uint64 = math.MaxUint64
 
 // NewTarget returns the target of a call from this binary to address, at MinClusterVersion.
 func NewTarget(clusterID string, address PeerAddress) Target {
@@ -32,12 +36,15 @@ func (t Target) CheckCall(called Target) error {
 		return messagepb.NewWrongNode(t.ClusterID, "the caller has protocol version %d; this node has %d",
 			called.ProtocolVersion, t.ProtocolVersion)
 	}
-	if called.ClusterID != t.ClusterID || called.Group != t.Group || called.NodeID != t.NodeID {
+	if called.ClusterID != t.ClusterID || called.Group != t.Group && t.Group != NoGroup || called.NodeID != t.NodeID {
 		return messagepb.NewWrongNode(t.ClusterID, "the call is for %v; this is %v", called, t)
 	}
 	return nil
 }
 
 func (t Target) String() string {
+	if t.Group == NoGroup {
+		return fmt.Sprintf("spare %d in cluster %q", t.NodeID, t.ClusterID)
+	}
 	return fmt.Sprintf("node %d of group %d in cluster %q", t.NodeID, t.Group, t.ClusterID)
 }

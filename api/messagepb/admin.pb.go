@@ -137,7 +137,7 @@ func (x UpdateRestoreRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UpdateRestoreRequest_Action.Descriptor instead.
 func (UpdateRestoreRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{44, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Empty struct {
@@ -327,8 +327,10 @@ type ClusterStatus struct {
 	MaxClusterVersion uint32 `protobuf:"varint,61,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// While cluster_version is below max_cluster_version: the members that prevent FinalizeUpgrade.
 	UpgradeBlockers []*UpgradeBlocker `protobuf:"bytes,62,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The nodes without a group that the control leader has heard from, in order of ID.
+	Spares        []*SpareStatus `protobuf:"bytes,590,rep,name=spares,proto3" json:"spares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -410,6 +412,109 @@ func (x *ClusterStatus) GetUpgradeBlockers() []*UpgradeBlocker {
 	return nil
 }
 
+func (x *ClusterStatus) GetSpares() []*SpareStatus {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
+// SpareStatus describes a node that waits to replace a dead one.
+type SpareStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	FreeDiskBytes uint64                 `protobuf:"varint,4,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
+	// The version of the node's binary.
+	Version string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	// Why no group can get the spare; empty if it is available.
+	UnavailableReason string `protobuf:"bytes,6,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
+	// As in NodeStatus.
+	FileSystemId  string `protobuf:"bytes,690,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpareStatus) Reset() {
+	*x = SpareStatus{}
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpareStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpareStatus) ProtoMessage() {}
+
+func (x *SpareStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpareStatus.ProtoReflect.Descriptor instead.
+func (*SpareStatus) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SpareStatus) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SpareStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *SpareStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *SpareStatus) GetFreeDiskBytes() uint64 {
+	if x != nil {
+		return x.FreeDiskBytes
+	}
+	return 0
+}
+
+func (x *SpareStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *SpareStatus) GetUnavailableReason() string {
+	if x != nil {
+		return x.UnavailableReason
+	}
+	return ""
+}
+
+func (x *SpareStatus) GetFileSystemId() string {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return ""
+}
+
 // UpgradeBlocker is a member that runs an earlier release, or whose release is unknown.
 type UpgradeBlocker struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +528,7 @@ type UpgradeBlocker struct {
 
 func (x *UpgradeBlocker) Reset() {
 	*x = UpgradeBlocker{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +540,7 @@ func (x *UpgradeBlocker) String() string {
 func (*UpgradeBlocker) ProtoMessage() {}
 
 func (x *UpgradeBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +553,7 @@ func (x *UpgradeBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeBlocker.ProtoReflect.Descriptor instead.
 func (*UpgradeBlocker) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpgradeBlocker) GetGroup() uint64 {
@@ -482,7 +587,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +599,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +612,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FinalizeUpgradeRequest) GetClusterVersion() uint32 {
@@ -526,7 +631,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +643,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +656,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -577,7 +682,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +694,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +707,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LoadSample) GetUnixMs() int64 {
@@ -668,13 +773,21 @@ type GroupStatus struct {
 	Conflicts []string `protobuf:"bytes,21,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// The version that governs the group's commands and formats. Absent means 4.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The size of the leader's files of all copies, which is what a new member needs.
+	ReplicaBytes uint64 `protobuf:"varint,590,opt,name=replica_bytes,json=replicaBytes,proto3" json:"replica_bytes,omitempty"`
+	// Why no spare replaces a node that has been down for longer than --replace-after; empty if there is no such node.
+	ReplacementWaitReason string `protobuf:"bytes,591,opt,name=replacement_wait_reason,json=replacementWaitReason,proto3" json:"replacement_wait_reason,omitempty"`
+	// What happens to a node that has been down for less than --replace-after, and when; empty if the cluster has no spares.
+	ReplacementForecast string `protobuf:"bytes,710,opt,name=replacement_forecast,json=replacementForecast,proto3" json:"replacement_forecast,omitempty"`
+	// The restore_count that the group will have once its accepted restore is complete; 0 if none is in progress.
+	AcceptedRestoreCount uint64 `protobuf:"varint,620,opt,name=accepted_restore_count,json=acceptedRestoreCount,proto3" json:"accepted_restore_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +799,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +812,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -807,6 +920,34 @@ func (x *GroupStatus) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *GroupStatus) GetReplicaBytes() uint64 {
+	if x != nil {
+		return x.ReplicaBytes
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetReplacementWaitReason() string {
+	if x != nil {
+		return x.ReplacementWaitReason
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetReplacementForecast() string {
+	if x != nil {
+		return x.ReplacementForecast
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetAcceptedRestoreCount() uint64 {
+	if x != nil {
+		return x.AcceptedRestoreCount
+	}
+	return 0
+}
+
 type GroupInventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest ID of a creation, drop or move, and the highest sequence_number, that the group has applied.
@@ -844,13 +985,17 @@ type GroupInventory struct {
 	RegistryDigest uint64 `protobuf:"fixed64,253,opt,name=registry_digest,json=registryDigest,proto3" json:"registry_digest,omitempty"`
 	// The bounds of each copy in incoming_move_ids that lacks some keys. Present only with owned_partitions.
 	IncomingBounds map[string]*RangeBounds `protobuf:"bytes,340,rep,name=incoming_bounds,json=incomingBounds,proto3" json:"incoming_bounds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The latest rebuild of the control group that the group has adopted; 0 if none.
+	ControlRebuildId uint64 `protobuf:"varint,620,opt,name=control_rebuild_id,json=controlRebuildId,proto3" json:"control_rebuild_id,omitempty"`
+	// The partitions, stores and moves of the group's catalog. Only a rebuild of the control group requests it.
+	EncodedCatalog []byte `protobuf:"bytes,621,opt,name=encoded_catalog,json=encodedCatalog,proto3" json:"encoded_catalog,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupInventory) Reset() {
 	*x = GroupInventory{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1007,7 @@ func (x *GroupInventory) String() string {
 func (*GroupInventory) ProtoMessage() {}
 
 func (x *GroupInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1020,7 @@ func (x *GroupInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInventory.ProtoReflect.Descriptor instead.
 func (*GroupInventory) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupInventory) GetHighestOperationId() uint64 {
@@ -1004,6 +1149,20 @@ func (x *GroupInventory) GetIncomingBounds() map[string]*RangeBounds {
 	return nil
 }
 
+func (x *GroupInventory) GetControlRebuildId() uint64 {
+	if x != nil {
+		return x.ControlRebuildId
+	}
+	return 0
+}
+
+func (x *GroupInventory) GetEncodedCatalog() []byte {
+	if x != nil {
+		return x.EncodedCatalog
+	}
+	return nil
+}
+
 // GroupRegistry is the copy of the cluster's list of groups that each data group stores. It tells a control group with
 // old disks which groups its records lack.
 type GroupRegistry struct {
@@ -1020,7 +1179,7 @@ type GroupRegistry struct {
 
 func (x *GroupRegistry) Reset() {
 	*x = GroupRegistry{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1191,7 @@ func (x *GroupRegistry) String() string {
 func (*GroupRegistry) ProtoMessage() {}
 
 func (x *GroupRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1204,7 @@ func (x *GroupRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRegistry.ProtoReflect.Descriptor instead.
 func (*GroupRegistry) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupRegistry) GetControlIncarnation() uint64 {
@@ -1128,14 +1287,24 @@ type NodeStatus struct {
 	// Absent if the node's system has no /proc.
 	Usage *ProcessUsage `protobuf:"bytes,160,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Present until the node takes part in its group, and while it has a fence_reason.
-	WaitingLog    *WaitingLog `protobuf:"bytes,420,opt,name=waiting_log,json=waitingLog,proto3" json:"waiting_log,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitingLog *WaitingLog `protobuf:"bytes,420,opt,name=waiting_log,json=waitingLog,proto3" json:"waiting_log,omitempty"`
+	// The size of the data directory's file system; 0 if unknown.
+	TotalDiskBytes uint64 `protobuf:"varint,560,opt,name=total_disk_bytes,json=totalDiskBytes,proto3" json:"total_disk_bytes,omitempty"`
+	// The node's failure domain. Empty if it has none, or has been down since its group's leader started.
+	Zone string `protobuf:"bytes,590,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The member that the group removes once this one is current; 0 if none.
+	ReplacesNodeId uint64 `protobuf:"varint,591,opt,name=replaces_node_id,json=replacesNodeId,proto3" json:"replaces_node_id,omitempty"`
+	// For how long the node has answered no call of its group's leader, at most since that process started.
+	DownMs uint64 `protobuf:"varint,592,opt,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
+	// With down_ms: a voter that reaches both this node and every member that the leader reaches; 0 if none.
+	ReachedByNodeId uint64 `protobuf:"varint,690,opt,name=reached_by_node_id,json=reachedByNodeId,proto3" json:"reached_by_node_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1316,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1329,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -1394,6 +1563,41 @@ func (x *NodeStatus) GetWaitingLog() *WaitingLog {
 	return nil
 }
 
+func (x *NodeStatus) GetTotalDiskBytes() uint64 {
+	if x != nil {
+		return x.TotalDiskBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetReplacesNodeId() uint64 {
+	if x != nil {
+		return x.ReplacesNodeId
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDownMs() uint64 {
+	if x != nil {
+		return x.DownMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReachedByNodeId() uint64 {
+	if x != nil {
+		return x.ReachedByNodeId
+	}
+	return 0
+}
+
 // WaitingLog shows what AcceptRestore would lose.
 type WaitingLog struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1410,7 +1614,7 @@ type WaitingLog struct {
 
 func (x *WaitingLog) Reset() {
 	*x = WaitingLog{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1626,7 @@ func (x *WaitingLog) String() string {
 func (*WaitingLog) ProtoMessage() {}
 
 func (x *WaitingLog) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1639,7 @@ func (x *WaitingLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingLog.ProtoReflect.Descriptor instead.
 func (*WaitingLog) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WaitingLog) GetLastIndex() uint64 {
@@ -1483,7 +1687,7 @@ type ProcessUsage struct {
 
 func (x *ProcessUsage) Reset() {
 	*x = ProcessUsage{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1699,7 @@ func (x *ProcessUsage) String() string {
 func (*ProcessUsage) ProtoMessage() {}
 
 func (x *ProcessUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1712,7 @@ func (x *ProcessUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessUsage.ProtoReflect.Descriptor instead.
 func (*ProcessUsage) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProcessUsage) GetResidentBytes() uint64 {
@@ -1572,7 +1776,7 @@ type ScrubStatus struct {
 
 func (x *ScrubStatus) Reset() {
 	*x = ScrubStatus{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1788,7 @@ func (x *ScrubStatus) String() string {
 func (*ScrubStatus) ProtoMessage() {}
 
 func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1801,7 @@ func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
 func (*ScrubStatus) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScrubStatus) GetReadBackPendingBytes() uint64 {
@@ -1652,7 +1856,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1868,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1881,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Load) GetReadsPerSecond() float64 {
@@ -1765,7 +1969,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1981,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1994,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Partition) GetName() string {
@@ -1909,6 +2113,8 @@ type CreatePartitionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Makes the control group choose the owner. group must then be 0.
+	ChoosesGroup bool `protobuf:"varint,560,opt,name=chooses_group,json=choosesGroup,proto3" json:"chooses_group,omitempty"`
 	// From GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1917,7 +2123,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2135,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2148,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreatePartitionRequest) GetName() string {
@@ -1957,6 +2163,13 @@ func (x *CreatePartitionRequest) GetGroup() uint64 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *CreatePartitionRequest) GetChoosesGroup() bool {
+	if x != nil {
+		return x.ChoosesGroup
+	}
+	return false
 }
 
 func (x *CreatePartitionRequest) GetSequenceNumber() uint64 {
@@ -1979,7 +2192,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2204,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2217,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartitionRequest) GetName() string {
@@ -2041,7 +2254,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2266,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2279,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListPartitionsRequest) GetAllowUnavailable() bool {
@@ -2100,7 +2313,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2325,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2338,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListPartitionsResponse) GetPartitions() []*Partition {
@@ -2155,7 +2368,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2380,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2393,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Verification) GetName() string {
@@ -2248,7 +2461,7 @@ type MoveOptions struct {
 
 func (x *MoveOptions) Reset() {
 	*x = MoveOptions{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2473,7 @@ func (x *MoveOptions) String() string {
 func (*MoveOptions) ProtoMessage() {}
 
 func (x *MoveOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2486,7 @@ func (x *MoveOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOptions.ProtoReflect.Descriptor instead.
 func (*MoveOptions) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveOptions) GetPaused() bool {
@@ -2343,7 +2556,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2568,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2581,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveProgress) GetState() MoveState {
@@ -2527,14 +2740,16 @@ type Move struct {
 	ProjectedDestinationCores float64 `protobuf:"fixed64,20,opt,name=projected_destination_cores,json=projectedDestinationCores,proto3" json:"projected_destination_cores,omitempty"`
 	DestinationCoreCount      uint32  `protobuf:"varint,21,opt,name=destination_core_count,json=destinationCoreCount,proto3" json:"destination_core_count,omitempty"`
 	// Set if the move is of one range of a split partition. partition is then the range's name.
-	Bounds        *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bounds *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// Why the balancer has started the move; empty if an operator has.
+	BalancerReason string `protobuf:"bytes,560,opt,name=balancer_reason,json=balancerReason,proto3" json:"balancer_reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2761,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2774,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Move) GetId() uint64 {
@@ -2716,6 +2931,13 @@ func (x *Move) GetBounds() *RangeBounds {
 	return nil
 }
 
+func (x *Move) GetBalancerReason() string {
+	if x != nil {
+		return x.BalancerReason
+	}
+	return ""
+}
+
 type StartMoveRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Partition        string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -2743,7 +2965,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2977,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2990,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StartMoveRequest) GetPartition() string {
@@ -2857,7 +3079,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3091,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3104,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveRequest) GetId() uint64 {
@@ -2902,7 +3124,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3136,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3149,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{28}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListMovesRequest) GetMaxEndedCount() uint32 {
@@ -2947,7 +3169,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3181,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3194,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{29}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -3001,7 +3223,7 @@ type UpdateMoveRequest struct {
 
 func (x *UpdateMoveRequest) Reset() {
 	*x = UpdateMoveRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3235,7 @@ func (x *UpdateMoveRequest) String() string {
 func (*UpdateMoveRequest) ProtoMessage() {}
 
 func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3248,7 @@ func (x *UpdateMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateMoveRequest.ProtoReflect.Descriptor instead.
 func (*UpdateMoveRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{30}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateMoveRequest) GetId() uint64 {
@@ -3088,7 +3310,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3322,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3335,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{31}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeAddress) GetId() uint64 {
@@ -3140,7 +3362,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3374,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3387,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{32}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddGroupRequest) GetId() uint64 {
@@ -3194,7 +3416,7 @@ type DiscardCopyRequest struct {
 
 func (x *DiscardCopyRequest) Reset() {
 	*x = DiscardCopyRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3428,7 @@ func (x *DiscardCopyRequest) String() string {
 func (*DiscardCopyRequest) ProtoMessage() {}
 
 func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[33]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3441,7 @@ func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyRequest.ProtoReflect.Descriptor instead.
 func (*DiscardCopyRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{33}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DiscardCopyRequest) GetName() string {
@@ -3255,7 +3477,7 @@ type SetGroupDrainingRequest struct {
 
 func (x *SetGroupDrainingRequest) Reset() {
 	*x = SetGroupDrainingRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3489,7 @@ func (x *SetGroupDrainingRequest) String() string {
 func (*SetGroupDrainingRequest) ProtoMessage() {}
 
 func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[34]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3502,7 @@ func (x *SetGroupDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetGroupDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{34}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetGroupDrainingRequest) GetGroup() uint64 {
@@ -3320,7 +3542,7 @@ type AcceptRestoreRequest struct {
 
 func (x *AcceptRestoreRequest) Reset() {
 	*x = AcceptRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3554,7 @@ func (x *AcceptRestoreRequest) String() string {
 func (*AcceptRestoreRequest) ProtoMessage() {}
 
 func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[35]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3567,7 @@ func (x *AcceptRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{35}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AcceptRestoreRequest) GetGroup() uint64 {
@@ -3387,7 +3609,7 @@ type RebuildGroupRequest struct {
 
 func (x *RebuildGroupRequest) Reset() {
 	*x = RebuildGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3621,7 @@ func (x *RebuildGroupRequest) String() string {
 func (*RebuildGroupRequest) ProtoMessage() {}
 
 func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[36]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3634,7 @@ func (x *RebuildGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildGroupRequest.ProtoReflect.Descriptor instead.
 func (*RebuildGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{36}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RebuildGroupRequest) GetGroup() uint64 {
@@ -3442,7 +3664,7 @@ type RemoveGroupRequest struct {
 
 func (x *RemoveGroupRequest) Reset() {
 	*x = RemoveGroupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3676,7 @@ func (x *RemoveGroupRequest) String() string {
 func (*RemoveGroupRequest) ProtoMessage() {}
 
 func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[37]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3689,7 @@ func (x *RemoveGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroupRequest.ProtoReflect.Descriptor instead.
 func (*RemoveGroupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{37}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveGroupRequest) GetId() uint64 {
@@ -3508,7 +3730,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3742,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[38]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3755,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{38}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplaceNodeRequest) GetOldNodeId() uint64 {
@@ -3576,6 +3798,8 @@ type RemoveNodeRequest struct {
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As in ReplaceNodeRequest.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Refuses the removal of a voter. Only between nodes, and from cluster version 5.
+	RequiresLearner bool `protobuf:"varint,590,opt,name=requires_learner,json=requiresLearner,proto3" json:"requires_learner,omitempty"`
 	// From GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -3584,7 +3808,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3820,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[39]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3833,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{39}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -3624,6 +3848,13 @@ func (x *RemoveNodeRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetRequiresLearner() bool {
+	if x != nil {
+		return x.RequiresLearner
+	}
+	return false
 }
 
 func (x *RemoveNodeRequest) GetSequenceNumber() uint64 {
@@ -3648,7 +3879,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3891,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[40]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3904,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{40}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TransferLeaderRequest) GetGroup() uint64 {
@@ -3716,7 +3947,7 @@ type OperationOrigin struct {
 
 func (x *OperationOrigin) Reset() {
 	*x = OperationOrigin{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3959,7 @@ func (x *OperationOrigin) String() string {
 func (*OperationOrigin) ProtoMessage() {}
 
 func (x *OperationOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[41]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3972,7 @@ func (x *OperationOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationOrigin.ProtoReflect.Descriptor instead.
 func (*OperationOrigin) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{41}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OperationOrigin) GetOperationId() uint64 {
@@ -3775,7 +4006,7 @@ type RestoreContent struct {
 
 func (x *RestoreContent) Reset() {
 	*x = RestoreContent{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +4018,7 @@ func (x *RestoreContent) String() string {
 func (*RestoreContent) ProtoMessage() {}
 
 func (x *RestoreContent) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[42]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +4031,7 @@ func (x *RestoreContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreContent.ProtoReflect.Descriptor instead.
 func (*RestoreContent) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{42}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RestoreContent) GetVersion() uint64 {
@@ -3851,7 +4082,9 @@ type BeginRestoreRequest struct {
 	Group   uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	Content *RestoreContent        `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
 	// As in UpdateRestoreRequest. Unlike that, it outlasts a change of the control group's leader.
-	TimeoutMs      uint64 `protobuf:"varint,470,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint64 `protobuf:"varint,470,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// As in CreatePartitionRequest. An interrupted restore of the same content continues in its group.
+	ChoosesGroup   bool   `protobuf:"varint,710,opt,name=chooses_group,json=choosesGroup,proto3" json:"chooses_group,omitempty"`
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3859,7 +4092,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +4104,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[43]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +4117,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{43}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BeginRestoreRequest) GetName() string {
@@ -3915,6 +4148,13 @@ func (x *BeginRestoreRequest) GetTimeoutMs() uint64 {
 	return 0
 }
 
+func (x *BeginRestoreRequest) GetChoosesGroup() bool {
+	if x != nil {
+		return x.ChoosesGroup
+	}
+	return false
+}
+
 func (x *BeginRestoreRequest) GetSequenceNumber() uint64 {
 	if x != nil {
 		return x.SequenceNumber
@@ -3935,7 +4175,7 @@ type UpdateRestoreRequest struct {
 
 func (x *UpdateRestoreRequest) Reset() {
 	*x = UpdateRestoreRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4187,7 @@ func (x *UpdateRestoreRequest) String() string {
 func (*UpdateRestoreRequest) ProtoMessage() {}
 
 func (x *UpdateRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[44]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4200,7 @@ func (x *UpdateRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRestoreRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{44}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UpdateRestoreRequest) GetName() string {
@@ -3998,13 +4238,14 @@ type Restore struct {
 	// The group's members.
 	Nodes         []*NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	ClusterId     string         `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Group         uint64         `protobuf:"varint,710,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4257,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[45]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4270,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{45}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Restore) GetId() uint64 {
@@ -4053,6 +4294,13 @@ func (x *Restore) GetClusterId() string {
 	return ""
 }
 
+func (x *Restore) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 type RecordBackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4065,7 +4313,7 @@ type RecordBackupRequest struct {
 
 func (x *RecordBackupRequest) Reset() {
 	*x = RecordBackupRequest{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4325,7 @@ func (x *RecordBackupRequest) String() string {
 func (*RecordBackupRequest) ProtoMessage() {}
 
 func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[46]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4338,7 @@ func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{46}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecordBackupRequest) GetName() string {
@@ -4127,7 +4375,7 @@ type GroupInventory_OwnedPartition struct {
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[50]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4387,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[50]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4400,7 @@ func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInventory_OwnedPartition.ProtoReflect.Descriptor instead.
 func (*GroupInventory_OwnedPartition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{10, 3}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11, 3}
 }
 
 func (x *GroupInventory_OwnedPartition) GetOperationId() uint64 {
@@ -4185,7 +4433,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4445,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4458,7 @@ func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRegistry_NodeList.ProtoReflect.Descriptor instead.
 func (*GroupRegistry_NodeList) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11, 1}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *GroupRegistry_NodeList) GetNodes() []*NodeAddress {
@@ -4234,7 +4482,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4494,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4507,7 @@ func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification_Replica.ProtoReflect.Descriptor instead.
 func (*Verification_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{22, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Verification_Replica) GetNodeId() uint64 {
@@ -4304,7 +4552,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4564,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4577,7 @@ func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress_Replica.ProtoReflect.Descriptor instead.
 func (*MoveProgress_Replica) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{24, 0}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *MoveProgress_Replica) GetNodeId() uint64 {
@@ -4364,14 +4612,14 @@ var File_bulkmoverpb_admin_proto protoreflect.FileDescriptor
 
 const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17bulkmoverpb/admin.proto\x12\fbulkmover.v1\x1a\x14bulkmoverpb/kv.proto\x1a\x18bulkmoverpb/ranges.proto\"\a\n" +
+	"\x17bulkmoverpb/admin.proto\x12\fbulkmover.v1\x1a!bulkmoverpb/control_rebuild.proto\x1a\x1abulkmoverpb/balancer.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x18bulkmoverpb/ranges.proto\"\a\n" +
 	"\x05Empty\"D\n" +
 	"\x19GetSequenceNumberResponse\x12'\n" +
 	"\x0fsequence_number\x18\x01 \x01(\x04R\x0esequenceNumber\"-\n" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rhistory_group\x18\x01 \x01(\x04R\fhistoryGroup\"\xea\x02\n" +
+	"\rhistory_group\x18\x01 \x01(\x04R\fhistoryGroup\"\x9e\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x121\n" +
@@ -4380,7 +4628,16 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fload_history\x18\x04 \x03(\v2\x18.bulkmover.v1.LoadSampleR\vloadHistory\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18= \x01(\rR\x11maxClusterVersion\x12G\n" +
-	"\x10upgrade_blockers\x18> \x03(\v2\x1c.bulkmover.v1.UpgradeBlockerR\x0fupgradeBlockers\"o\n" +
+	"\x10upgrade_blockers\x18> \x03(\v2\x1c.bulkmover.v1.UpgradeBlockerR\x0fupgradeBlockers\x122\n" +
+	"\x06spares\x18\xce\x04 \x03(\v2\x19.bulkmover.v1.SpareStatusR\x06spares\"\xe3\x01\n" +
+	"\vSpareStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12&\n" +
+	"\x0ffree_disk_bytes\x18\x04 \x01(\x04R\rfreeDiskBytes\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\tR\aversion\x12-\n" +
+	"\x12unavailable_reason\x18\x06 \x01(\tR\x11unavailableReason\x12%\n" +
+	"\x0efile_system_id\x18\xb2\x05 \x01(\tR\ffileSystemId\"o\n" +
 	"\x0eUpgradeBlocker\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12.\n" +
@@ -4396,7 +4653,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x03 \x01(\x02R\n" +
 	"writeP99Ms\x12#\n" +
 	"\rincoming_rate\x18\x04 \x01(\x02R\fincomingRate\x12#\n" +
-	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xe4\x04\n" +
+	"\routgoing_rate\x18\x05 \x01(\x02R\foutgoingRate\"\xae\x06\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12.\n" +
@@ -4413,8 +4670,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x11leader_core_count\x18\f \x01(\rR\x0fleaderCoreCount\x12:\n" +
 	"\tinventory\x18\x14 \x01(\v2\x1c.bulkmover.v1.GroupInventoryR\tinventory\x12\x1c\n" +
 	"\tconflicts\x18\x15 \x03(\tR\tconflicts\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xf9\n" +
-	"\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12$\n" +
+	"\rreplica_bytes\x18\xce\x04 \x01(\x04R\freplicaBytes\x127\n" +
+	"\x17replacement_wait_reason\x18\xcf\x04 \x01(\tR\x15replacementWaitReason\x122\n" +
+	"\x14replacement_forecast\x18\xc6\x05 \x01(\tR\x13replacementForecast\x125\n" +
+	"\x16accepted_restore_count\x18\xec\x04 \x01(\x04R\x14acceptedRestoreCount\"\xd2\v\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -4435,7 +4695,9 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rlatest_origin\x18\xfb\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x12\x1c\n" +
 	"\tlast_term\x18\xfc\x01 \x01(\x04R\blastTerm\x12(\n" +
 	"\x0fregistry_digest\x18\xfd\x01 \x01(\x06R\x0eregistryDigest\x12Z\n" +
-	"\x0fincoming_bounds\x18\xd4\x02 \x03(\v20.bulkmover.v1.GroupInventory.IncomingBoundsEntryR\x0eincomingBounds\x1aB\n" +
+	"\x0fincoming_bounds\x18\xd4\x02 \x03(\v20.bulkmover.v1.GroupInventory.IncomingBoundsEntryR\x0eincomingBounds\x12-\n" +
+	"\x12control_rebuild_id\x18\xec\x04 \x01(\x04R\x10controlRebuildId\x12(\n" +
+	"\x0fencoded_catalog\x18\xed\x04 \x01(\fR\x0eencodedCatalog\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +
@@ -4458,7 +4720,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12:\n" +
 	"\x05value\x18\x02 \x01(\v2$.bulkmover.v1.GroupRegistry.NodeListR\x05value:\x028\x01\x1a;\n" +
 	"\bNodeList\x12/\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xee\t\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xa1\v\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -4499,7 +4761,12 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\aversion\x18) \x01(\tR\aversion\x121\n" +
 	"\x05usage\x18\xa0\x01 \x01(\v2\x1a.bulkmover.v1.ProcessUsageR\x05usage\x12:\n" +
 	"\vwaiting_log\x18\xa4\x03 \x01(\v2\x18.bulkmover.v1.WaitingLogR\n" +
-	"waitingLog\"\xa5\x01\n" +
+	"waitingLog\x12)\n" +
+	"\x10total_disk_bytes\x18\xb0\x04 \x01(\x04R\x0etotalDiskBytes\x12\x13\n" +
+	"\x04zone\x18\xce\x04 \x01(\tR\x04zone\x12)\n" +
+	"\x10replaces_node_id\x18\xcf\x04 \x01(\x04R\x0ereplacesNodeId\x12\x18\n" +
+	"\adown_ms\x18\xd0\x04 \x01(\x04R\x06downMs\x12,\n" +
+	"\x12reached_by_node_id\x18\xb2\x05 \x01(\x04R\x0freachedByNodeId\"\xa5\x01\n" +
 	"\n" +
 	"WaitingLog\x12\x1d\n" +
 	"\n" +
@@ -4549,10 +4816,11 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x120\n" +
 	"\x06ranges\x18\xd6\x02 \x03(\v2\x17.bulkmover.v1.PartitionR\x06ranges\x12.\n" +
 	"\x13last_backup_unix_ms\x18\xf2\x02 \x01(\x03R\x10lastBackupUnixMs\x123\n" +
-	"\x15is_digest_provisional\x18\xd7\x02 \x01(\bR\x13isDigestProvisional\"k\n" +
+	"\x15is_digest_provisional\x18\xd7\x02 \x01(\bR\x13isDigestProvisional\"\x91\x01\n" +
 	"\x16CreatePartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\x04R\x05group\x12'\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12$\n" +
+	"\rchooses_group\x18\xb0\x04 \x01(\bR\fchoosesGroup\x12'\n" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x80\x01\n" +
 	"\x10PartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
@@ -4614,7 +4882,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\bR\acurrent\"\xe7\a\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\"\x91\b\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12!\n" +
@@ -4640,7 +4908,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x18written_bytes_per_second\x18\x1a \x01(\x01R\x15writtenBytesPerSecond\x12>\n" +
 	"\x1bprojected_destination_cores\x18\x14 \x01(\x01R\x19projectedDestinationCores\x124\n" +
 	"\x16destination_core_count\x18\x15 \x01(\rR\x14destinationCoreCount\x122\n" +
-	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xdb\x03\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12(\n" +
+	"\x0fbalancer_reason\x18\xb0\x04 \x01(\tR\x0ebalancerReason\"\xdb\x03\n" +
 	"\x10StartMoveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\x04R\x10destinationGroup\x123\n" +
@@ -4707,11 +4976,12 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\x04R\x05group\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12'\n" +
-	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"t\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\xa0\x01\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12*\n" +
+	"\x10requires_learner\x18\xce\x04 \x01(\bR\x0frequiresLearner\x12'\n" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\x8e\x01\n" +
 	"\x15TransferLeaderRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
@@ -4728,13 +4998,14 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\x03 \x01(\x04R\flogicalBytes\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\tR\x06digest\x12!\n" +
 	"\fstored_bytes\x18\x05 \x01(\x04R\vstoredBytes\x12?\n" +
-	"\ratomic_prefix\x18\x06 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\"\xc0\x01\n" +
+	"\ratomic_prefix\x18\x06 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\"\xe6\x01\n" +
 	"\x13BeginRestoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x126\n" +
 	"\acontent\x18\x03 \x01(\v2\x1c.bulkmover.v1.RestoreContentR\acontent\x12\x1e\n" +
 	"\n" +
-	"timeout_ms\x18\xd6\x03 \x01(\x04R\ttimeoutMs\x12'\n" +
+	"timeout_ms\x18\xd6\x03 \x01(\x04R\ttimeoutMs\x12$\n" +
+	"\rchooses_group\x18\xc6\x05 \x01(\bR\fchoosesGroup\x12'\n" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"\xdd\x01\n" +
 	"\x14UpdateRestoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -4745,12 +5016,13 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x06Action\x12\x10\n" +
 	"\fACTION_RENEW\x10\x00\x12\x11\n" +
 	"\rACTION_COMMIT\x10\x01\x12\x10\n" +
-	"\fACTION_ABORT\x10\x02\"i\n" +
+	"\fACTION_ABORT\x10\x02\"\x80\x01\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"r\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x15\n" +
+	"\x05group\x18\xc6\x05 \x01(\x04R\x05group\"r\n" +
 	"\x13RecordBackupRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vcreation_id\x18\x02 \x01(\x04R\n" +
@@ -4770,7 +5042,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x06Lookup\x12\x1b.bulkmover.v1.LookupRequest\x1a\x13.bulkmover.v1.Route\x12K\n" +
 	"\n" +
 	"ListRanges\x12\x1b.bulkmover.v1.LookupRequest\x1a .bulkmover.v1.ListRangesResponse\x12;\n" +
-	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xdc\x11\n" +
+	"\x0fGetControlRoute\x12\x13.bulkmover.v1.Empty\x1a\x13.bulkmover.v1.Route2\xb0\x14\n" +
 	"\x05Admin\x12H\n" +
 	"\tGetStatus\x12\x1e.bulkmover.v1.GetStatusRequest\x1a\x1b.bulkmover.v1.ClusterStatus\x12Q\n" +
 	"\x11GetSequenceNumber\x12\x13.bulkmover.v1.Empty\x1a'.bulkmover.v1.GetSequenceNumberResponse\x12^\n" +
@@ -4785,7 +5057,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"SampleKeys\x12\x1f.bulkmover.v1.SampleKeysRequest\x1a\x17.bulkmover.v1.KeySample\x12D\n" +
 	"\tPlanSplit\x12\x1e.bulkmover.v1.PlanSplitRequest\x1a\x17.bulkmover.v1.SplitPlan\x12N\n" +
-	"\x0eSplitPartition\x12#.bulkmover.v1.SplitPartitionRequest\x1a\x17.bulkmover.v1.Partition\x12H\n" +
+	"\x0eSplitPartition\x12#.bulkmover.v1.SplitPartitionRequest\x1a\x17.bulkmover.v1.Partition\x12N\n" +
+	"\x0eMergePartition\x12#.bulkmover.v1.MergePartitionRequest\x1a\x17.bulkmover.v1.Partition\x12H\n" +
 	"\fBeginRestore\x12!.bulkmover.v1.BeginRestoreRequest\x1a\x15.bulkmover.v1.Restore\x12J\n" +
 	"\rUpdateRestore\x12\".bulkmover.v1.UpdateRestoreRequest\x1a\x15.bulkmover.v1.Restore\x12F\n" +
 	"\fRecordBackup\x12!.bulkmover.v1.RecordBackupRequest\x1a\x13.bulkmover.v1.Empty\x12?\n" +
@@ -4796,12 +5069,15 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"UpdateMove\x12\x1f.bulkmover.v1.UpdateMoveRequest\x1a\x12.bulkmover.v1.Move\x12;\n" +
 	"\n" +
-	"CancelMove\x12\x19.bulkmover.v1.MoveRequest\x1a\x12.bulkmover.v1.Move\x12D\n" +
+	"CancelMove\x12\x19.bulkmover.v1.MoveRequest\x1a\x12.bulkmover.v1.Move\x12F\n" +
+	"\x11GetBalancerStatus\x12\x13.bulkmover.v1.Empty\x1a\x1c.bulkmover.v1.BalancerStatus\x12U\n" +
+	"\x0eUpdateBalancer\x12#.bulkmover.v1.UpdateBalancerRequest\x1a\x1e.bulkmover.v1.BalancerSettings\x12D\n" +
 	"\bAddGroup\x12\x1d.bulkmover.v1.AddGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12T\n" +
 	"\x10SetGroupDraining\x12%.bulkmover.v1.SetGroupDrainingRequest\x1a\x19.bulkmover.v1.GroupStatus\x12D\n" +
 	"\vRemoveGroup\x12 .bulkmover.v1.RemoveGroupRequest\x1a\x13.bulkmover.v1.Empty\x12N\n" +
 	"\rAcceptRestore\x12\".bulkmover.v1.AcceptRestoreRequest\x1a\x19.bulkmover.v1.GroupStatus\x12L\n" +
-	"\fRebuildGroup\x12!.bulkmover.v1.RebuildGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12J\n" +
+	"\fRebuildGroup\x12!.bulkmover.v1.RebuildGroupRequest\x1a\x19.bulkmover.v1.GroupStatus\x12c\n" +
+	"\x13RebuildControlGroup\x12(.bulkmover.v1.RebuildControlGroupRequest\x1a\".bulkmover.v1.ControlRebuildReport\x12J\n" +
 	"\vReplaceNode\x12 .bulkmover.v1.ReplaceNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12H\n" +
 	"\n" +
 	"RemoveNode\x12\x1f.bulkmover.v1.RemoveNodeRequest\x1a\x19.bulkmover.v1.GroupStatus\x12P\n" +
@@ -4820,7 +5096,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(UpdateRestoreRequest_Action)(0),      // 1: bulkmover.v1.UpdateRestoreRequest.Action
@@ -4829,183 +5105,199 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(*LookupRequest)(nil),                 // 4: bulkmover.v1.LookupRequest
 	(*GetStatusRequest)(nil),              // 5: bulkmover.v1.GetStatusRequest
 	(*ClusterStatus)(nil),                 // 6: bulkmover.v1.ClusterStatus
-	(*UpgradeBlocker)(nil),                // 7: bulkmover.v1.UpgradeBlocker
-	(*FinalizeUpgradeRequest)(nil),        // 8: bulkmover.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),       // 9: bulkmover.v1.FinalizeUpgradeResponse
-	(*LoadSample)(nil),                    // 10: bulkmover.v1.LoadSample
-	(*GroupStatus)(nil),                   // 11: bulkmover.v1.GroupStatus
-	(*GroupInventory)(nil),                // 12: bulkmover.v1.GroupInventory
-	(*GroupRegistry)(nil),                 // 13: bulkmover.v1.GroupRegistry
-	(*NodeStatus)(nil),                    // 14: bulkmover.v1.NodeStatus
-	(*WaitingLog)(nil),                    // 15: bulkmover.v1.WaitingLog
-	(*ProcessUsage)(nil),                  // 16: bulkmover.v1.ProcessUsage
-	(*ScrubStatus)(nil),                   // 17: bulkmover.v1.ScrubStatus
-	(*Load)(nil),                          // 18: bulkmover.v1.Load
-	(*Partition)(nil),                     // 19: bulkmover.v1.Partition
-	(*CreatePartitionRequest)(nil),        // 20: bulkmover.v1.CreatePartitionRequest
-	(*PartitionRequest)(nil),              // 21: bulkmover.v1.PartitionRequest
-	(*ListPartitionsRequest)(nil),         // 22: bulkmover.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),        // 23: bulkmover.v1.ListPartitionsResponse
-	(*Verification)(nil),                  // 24: bulkmover.v1.Verification
-	(*MoveOptions)(nil),                   // 25: bulkmover.v1.MoveOptions
-	(*MoveProgress)(nil),                  // 26: bulkmover.v1.MoveProgress
-	(*Move)(nil),                          // 27: bulkmover.v1.Move
-	(*StartMoveRequest)(nil),              // 28: bulkmover.v1.StartMoveRequest
-	(*MoveRequest)(nil),                   // 29: bulkmover.v1.MoveRequest
-	(*ListMovesRequest)(nil),              // 30: bulkmover.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),             // 31: bulkmover.v1.ListMovesResponse
-	(*UpdateMoveRequest)(nil),             // 32: bulkmover.v1.UpdateMoveRequest
-	(*NodeAddress)(nil),                   // 33: bulkmover.v1.NodeAddress
-	(*AddGroupRequest)(nil),               // 34: bulkmover.v1.AddGroupRequest
-	(*DiscardCopyRequest)(nil),            // 35: bulkmover.v1.DiscardCopyRequest
-	(*SetGroupDrainingRequest)(nil),       // 36: bulkmover.v1.SetGroupDrainingRequest
-	(*AcceptRestoreRequest)(nil),          // 37: bulkmover.v1.AcceptRestoreRequest
-	(*RebuildGroupRequest)(nil),           // 38: bulkmover.v1.RebuildGroupRequest
-	(*RemoveGroupRequest)(nil),            // 39: bulkmover.v1.RemoveGroupRequest
-	(*ReplaceNodeRequest)(nil),            // 40: bulkmover.v1.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),             // 41: bulkmover.v1.RemoveNodeRequest
-	(*TransferLeaderRequest)(nil),         // 42: bulkmover.v1.TransferLeaderRequest
-	(*OperationOrigin)(nil),               // 43: bulkmover.v1.OperationOrigin
-	(*RestoreContent)(nil),                // 44: bulkmover.v1.RestoreContent
-	(*BeginRestoreRequest)(nil),           // 45: bulkmover.v1.BeginRestoreRequest
-	(*UpdateRestoreRequest)(nil),          // 46: bulkmover.v1.UpdateRestoreRequest
-	(*Restore)(nil),                       // 47: bulkmover.v1.Restore
-	(*RecordBackupRequest)(nil),           // 48: bulkmover.v1.RecordBackupRequest
-	nil,                                   // 49: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	nil,                                   // 50: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	nil,                                   // 51: bulkmover.v1.GroupInventory.IncomingBoundsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 52: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 53: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 54: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 55: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 56: bulkmover.v1.MoveProgress.Replica
-	(*RangeBounds)(nil),                   // 57: bulkmover.v1.RangeBounds
-	(*AtomicPrefix)(nil),                  // 58: bulkmover.v1.AtomicPrefix
-	(*SetAtomicPrefixRequest)(nil),        // 59: bulkmover.v1.SetAtomicPrefixRequest
-	(*SampleKeysRequest)(nil),             // 60: bulkmover.v1.SampleKeysRequest
-	(*PlanSplitRequest)(nil),              // 61: bulkmover.v1.PlanSplitRequest
-	(*SplitPartitionRequest)(nil),         // 62: bulkmover.v1.SplitPartitionRequest
-	(*Route)(nil),                         // 63: bulkmover.v1.Route
-	(*ListRangesResponse)(nil),            // 64: bulkmover.v1.ListRangesResponse
-	(*KeySample)(nil),                     // 65: bulkmover.v1.KeySample
-	(*SplitPlan)(nil),                     // 66: bulkmover.v1.SplitPlan
+	(*SpareStatus)(nil),                   // 7: bulkmover.v1.SpareStatus
+	(*UpgradeBlocker)(nil),                // 8: bulkmover.v1.UpgradeBlocker
+	(*FinalizeUpgradeRequest)(nil),        // 9: bulkmover.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),       // 10: bulkmover.v1.FinalizeUpgradeResponse
+	(*LoadSample)(nil),                    // 11: bulkmover.v1.LoadSample
+	(*GroupStatus)(nil),                   // 12: bulkmover.v1.GroupStatus
+	(*GroupInventory)(nil),                // 13: bulkmover.v1.GroupInventory
+	(*GroupRegistry)(nil),                 // 14: bulkmover.v1.GroupRegistry
+	(*NodeStatus)(nil),                    // 15: bulkmover.v1.NodeStatus
+	(*WaitingLog)(nil),                    // 16: bulkmover.v1.WaitingLog
+	(*ProcessUsage)(nil),                  // 17: bulkmover.v1.ProcessUsage
+	(*ScrubStatus)(nil),                   // 18: bulkmover.v1.ScrubStatus
+	(*Load)(nil),                          // 19: bulkmover.v1.Load
+	(*Partition)(nil),                     // 20: bulkmover.v1.Partition
+	(*CreatePartitionRequest)(nil),        // 21: bulkmover.v1.CreatePartitionRequest
+	(*PartitionRequest)(nil),              // 22: bulkmover.v1.PartitionRequest
+	(*ListPartitionsRequest)(nil),         // 23: bulkmover.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),        // 24: bulkmover.v1.ListPartitionsResponse
+	(*Verification)(nil),                  // 25: bulkmover.v1.Verification
+	(*MoveOptions)(nil),                   // 26: bulkmover.v1.MoveOptions
+	(*MoveProgress)(nil),                  // 27: bulkmover.v1.MoveProgress
+	(*Move)(nil),                          // 28: bulkmover.v1.Move
+	(*StartMoveRequest)(nil),              // 29: bulkmover.v1.StartMoveRequest
+	(*MoveRequest)(nil),                   // 30: bulkmover.v1.MoveRequest
+	(*ListMovesRequest)(nil),              // 31: bulkmover.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),             // 32: bulkmover.v1.ListMovesResponse
+	(*UpdateMoveRequest)(nil),             // 33: bulkmover.v1.UpdateMoveRequest
+	(*NodeAddress)(nil),                   // 34: bulkmover.v1.NodeAddress
+	(*AddGroupRequest)(nil),               // 35: bulkmover.v1.AddGroupRequest
+	(*DiscardCopyRequest)(nil),            // 36: bulkmover.v1.DiscardCopyRequest
+	(*SetGroupDrainingRequest)(nil),       // 37: bulkmover.v1.SetGroupDrainingRequest
+	(*AcceptRestoreRequest)(nil),          // 38: bulkmover.v1.AcceptRestoreRequest
+	(*RebuildGroupRequest)(nil),           // 39: bulkmover.v1.RebuildGroupRequest
+	(*RemoveGroupRequest)(nil),            // 40: bulkmover.v1.RemoveGroupRequest
+	(*ReplaceNodeRequest)(nil),            // 41: bulkmover.v1.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),             // 42: bulkmover.v1.RemoveNodeRequest
+	(*TransferLeaderRequest)(nil),         // 43: bulkmover.v1.TransferLeaderRequest
+	(*OperationOrigin)(nil),               // 44: bulkmover.v1.OperationOrigin
+	(*RestoreContent)(nil),                // 45: bulkmover.v1.RestoreContent
+	(*BeginRestoreRequest)(nil),           // 46: bulkmover.v1.BeginRestoreRequest
+	(*UpdateRestoreRequest)(nil),          // 47: bulkmover.v1.UpdateRestoreRequest
+	(*Restore)(nil),                       // 48: bulkmover.v1.Restore
+	(*RecordBackupRequest)(nil),           // 49: bulkmover.v1.RecordBackupRequest
+	nil,                                   // 50: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	nil,                                   // 51: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	nil,                                   // 52: bulkmover.v1.GroupInventory.IncomingBoundsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 53: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 54: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 55: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 56: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 57: bulkmover.v1.MoveProgress.Replica
+	(*RangeBounds)(nil),                   // 58: bulkmover.v1.RangeBounds
+	(*AtomicPrefix)(nil),                  // 59: bulkmover.v1.AtomicPrefix
+	(*SetAtomicPrefixRequest)(nil),        // 60: bulkmover.v1.SetAtomicPrefixRequest
+	(*SampleKeysRequest)(nil),             // 61: bulkmover.v1.SampleKeysRequest
+	(*PlanSplitRequest)(nil),              // 62: bulkmover.v1.PlanSplitRequest
+	(*SplitPartitionRequest)(nil),         // 63: bulkmover.v1.SplitPartitionRequest
+	(*MergePartitionRequest)(nil),         // 64: bulkmover.v1.MergePartitionRequest
+	(*UpdateBalancerRequest)(nil),         // 65: bulkmover.v1.UpdateBalancerRequest
+	(*RebuildControlGroupRequest)(nil),    // 66: bulkmover.v1.RebuildControlGroupRequest
+	(*Route)(nil),                         // 67: bulkmover.v1.Route
+	(*ListRangesResponse)(nil),            // 68: bulkmover.v1.ListRangesResponse
+	(*KeySample)(nil),                     // 69: bulkmover.v1.KeySample
+	(*SplitPlan)(nil),                     // 70: bulkmover.v1.SplitPlan
+	(*BalancerStatus)(nil),                // 71: bulkmover.v1.BalancerStatus
+	(*BalancerSettings)(nil),              // 72: bulkmover.v1.BalancerSettings
+	(*ControlRebuildReport)(nil),          // 73: bulkmover.v1.ControlRebuildReport
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
-	11, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
-	27, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
-	10, // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
-	7,  // 3: bulkmover.v1.ClusterStatus.upgrade_blockers:type_name -> bulkmover.v1.UpgradeBlocker
-	14, // 4: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
-	18, // 5: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
-	19, // 6: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
-	12, // 7: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
-	49, // 8: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
-	50, // 9: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
-	13, // 10: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
-	43, // 11: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
-	51, // 12: bulkmover.v1.GroupInventory.incoming_bounds:type_name -> bulkmover.v1.GroupInventory.IncomingBoundsEntry
-	33, // 13: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	53, // 14: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
-	17, // 15: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	16, // 16: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
-	15, // 17: bulkmover.v1.NodeStatus.waiting_log:type_name -> bulkmover.v1.WaitingLog
-	18, // 18: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	57, // 19: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
-	58, // 20: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	19, // 21: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
-	19, // 22: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	55, // 23: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	24, // 24: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
-	57, // 25: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
-	0,  // 26: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	56, // 27: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	25, // 28: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	26, // 29: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	57, // 30: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
-	25, // 31: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	27, // 32: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	33, // 33: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	33, // 34: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	58, // 35: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	44, // 36: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
-	1,  // 37: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
-	33, // 38: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
-	52, // 39: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	57, // 40: bulkmover.v1.GroupInventory.IncomingBoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
-	57, // 41: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
-	54, // 42: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	33, // 43: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	4,  // 44: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	4,  // 45: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
-	2,  // 46: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	5,  // 47: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	2,  // 48: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	8,  // 49: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	20, // 50: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	21, // 51: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	22, // 52: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	21, // 53: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	35, // 54: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	21, // 55: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	59, // 56: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
-	60, // 57: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
-	61, // 58: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
-	62, // 59: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
-	45, // 60: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
-	46, // 61: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
-	48, // 62: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
-	28, // 63: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	28, // 64: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
-	29, // 65: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	30, // 66: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	32, // 67: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	29, // 68: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	34, // 69: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	36, // 70: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	39, // 71: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	37, // 72: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	38, // 73: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	40, // 74: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	41, // 75: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	42, // 76: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	63, // 77: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	64, // 78: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
-	63, // 79: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	6,  // 80: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	3,  // 81: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	9,  // 82: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	19, // 83: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	19, // 84: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	23, // 85: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	2,  // 86: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	2,  // 87: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	24, // 88: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	19, // 89: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
-	65, // 90: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
-	66, // 91: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
-	19, // 92: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
-	47, // 93: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
-	47, // 94: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
-	2,  // 95: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
-	27, // 96: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	27, // 97: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
-	27, // 98: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	31, // 99: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	27, // 100: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	27, // 101: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	11, // 102: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	11, // 103: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	2,  // 104: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	11, // 105: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	11, // 106: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	11, // 107: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	11, // 108: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	11, // 109: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	77, // [77:110] is the sub-list for method output_type
-	44, // [44:77] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	12, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
+	28, // 1: bulkmover.v1.ClusterStatus.moves:type_name -> bulkmover.v1.Move
+	11, // 2: bulkmover.v1.ClusterStatus.load_history:type_name -> bulkmover.v1.LoadSample
+	8,  // 3: bulkmover.v1.ClusterStatus.upgrade_blockers:type_name -> bulkmover.v1.UpgradeBlocker
+	7,  // 4: bulkmover.v1.ClusterStatus.spares:type_name -> bulkmover.v1.SpareStatus
+	15, // 5: bulkmover.v1.GroupStatus.nodes:type_name -> bulkmover.v1.NodeStatus
+	19, // 6: bulkmover.v1.GroupStatus.load:type_name -> bulkmover.v1.Load
+	20, // 7: bulkmover.v1.GroupStatus.hot_partitions:type_name -> bulkmover.v1.Partition
+	13, // 8: bulkmover.v1.GroupStatus.inventory:type_name -> bulkmover.v1.GroupInventory
+	50, // 9: bulkmover.v1.GroupInventory.incoming_move_ids:type_name -> bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
+	51, // 10: bulkmover.v1.GroupInventory.owned_partitions:type_name -> bulkmover.v1.GroupInventory.OwnedPartitionsEntry
+	14, // 11: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
+	44, // 12: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	52, // 13: bulkmover.v1.GroupInventory.incoming_bounds:type_name -> bulkmover.v1.GroupInventory.IncomingBoundsEntry
+	34, // 14: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
+	54, // 15: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	18, // 16: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	17, // 17: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
+	16, // 18: bulkmover.v1.NodeStatus.waiting_log:type_name -> bulkmover.v1.WaitingLog
+	19, // 19: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	58, // 20: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
+	59, // 21: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	20, // 22: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
+	20, // 23: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	56, // 24: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	25, // 25: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
+	58, // 26: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
+	0,  // 27: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	57, // 28: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	26, // 29: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	27, // 30: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	58, // 31: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
+	26, // 32: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	28, // 33: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	34, // 34: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	34, // 35: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	59, // 36: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	45, // 37: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
+	1,  // 38: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
+	34, // 39: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
+	53, // 40: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	58, // 41: bulkmover.v1.GroupInventory.IncomingBoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
+	58, // 42: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
+	55, // 43: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	34, // 44: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	4,  // 45: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	4,  // 46: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
+	2,  // 47: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	5,  // 48: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	2,  // 49: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	9,  // 50: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	21, // 51: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	22, // 52: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	23, // 53: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	22, // 54: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	36, // 55: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	22, // 56: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	60, // 57: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
+	61, // 58: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
+	62, // 59: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
+	63, // 60: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
+	64, // 61: bulkmover.v1.Admin.MergePartition:input_type -> bulkmover.v1.MergePartitionRequest
+	46, // 62: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
+	47, // 63: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
+	49, // 64: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
+	29, // 65: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	29, // 66: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
+	30, // 67: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	31, // 68: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	33, // 69: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	30, // 70: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	2,  // 71: bulkmover.v1.Admin.GetBalancerStatus:input_type -> bulkmover.v1.Empty
+	65, // 72: bulkmover.v1.Admin.UpdateBalancer:input_type -> bulkmover.v1.UpdateBalancerRequest
+	35, // 73: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	37, // 74: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	40, // 75: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	38, // 76: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	39, // 77: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	66, // 78: bulkmover.v1.Admin.RebuildControlGroup:input_type -> bulkmover.v1.RebuildControlGroupRequest
+	41, // 79: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	42, // 80: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	43, // 81: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	67, // 82: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	68, // 83: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
+	67, // 84: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	6,  // 85: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	3,  // 86: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	10, // 87: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	20, // 88: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	20, // 89: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	24, // 90: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	2,  // 91: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	2,  // 92: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	25, // 93: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	20, // 94: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
+	69, // 95: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
+	70, // 96: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
+	20, // 97: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
+	20, // 98: bulkmover.v1.Admin.MergePartition:output_type -> bulkmover.v1.Partition
+	48, // 99: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
+	48, // 100: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
+	2,  // 101: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
+	28, // 102: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	28, // 103: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
+	28, // 104: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	32, // 105: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	28, // 106: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	28, // 107: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	71, // 108: bulkmover.v1.Admin.GetBalancerStatus:output_type -> bulkmover.v1.BalancerStatus
+	72, // 109: bulkmover.v1.Admin.UpdateBalancer:output_type -> bulkmover.v1.BalancerSettings
+	12, // 110: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	12, // 111: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	2,  // 112: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	12, // 113: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	12, // 114: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	73, // 115: bulkmover.v1.Admin.RebuildControlGroup:output_type -> bulkmover.v1.ControlRebuildReport
+	12, // 116: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	12, // 117: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	12, // 118: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	82, // [82:119] is the sub-list for method output_type
+	45, // [45:82] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -5013,17 +5305,19 @@ func file_bulkmoverpb_admin_proto_init() {
 	if File_bulkmoverpb_admin_proto != nil {
 		return
 	}
+	file_bulkmoverpb_control_rebuild_proto_init()
+	file_bulkmoverpb_balancer_proto_init()
 	file_bulkmoverpb_kv_proto_init()
 	file_bulkmoverpb_ranges_proto_init()
-	file_bulkmoverpb_admin_proto_msgTypes[26].OneofWrappers = []any{}
-	file_bulkmoverpb_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[27].OneofWrappers = []any{}
+	file_bulkmoverpb_admin_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -399,6 +399,8 @@ func (x *GetWritePositionRequest) GetPartition() string {
 type GetWritePositionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WritePosition uint64                 `protobuf:"varint,1,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	// The bounds of the range to which write_position belongs; absent if the partition is not split.
+	Bounds        *RangeBounds `protobuf:"bytes,530,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,13 @@ func (x *GetWritePositionResponse) GetWritePosition() uint64 {
 		return x.WritePosition
 	}
 	return 0
+}
+
+func (x *GetWritePositionResponse) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 type GetRequest struct {
@@ -1022,6 +1031,8 @@ type ConditionalBatchResponse struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// For the WriteID of a later write.
 	WritePosition uint64 `protobuf:"varint,3,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	// The bounds of the range to which write_position belongs; absent if the partition is not split.
+	Bounds        *RangeBounds `protobuf:"bytes,530,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,6 +1086,13 @@ func (x *ConditionalBatchResponse) GetWritePosition() uint64 {
 		return x.WritePosition
 	}
 	return 0
+}
+
+func (x *ConditionalBatchResponse) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 type AdvanceFenceRequest struct {
@@ -1210,6 +1228,8 @@ type WriteResponse struct {
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// For the WriteID of a later write.
 	WritePosition uint64 `protobuf:"varint,2,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	// The bounds of the range to which write_position belongs; absent if the partition is not split.
+	Bounds *RangeBounds `protobuf:"bytes,530,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// If not 0, the group also serves other partitions, which a Batch with more bytes of keys and values would delay.
 	// A loader whose batches need not be atomic should divide them.
 	SuggestedBatchBytes uint32 `protobuf:"varint,180,opt,name=suggested_batch_bytes,json=suggestedBatchBytes,proto3" json:"suggested_batch_bytes,omitempty"`
@@ -1259,6 +1279,13 @@ func (x *WriteResponse) GetWritePosition() uint64 {
 		return x.WritePosition
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 func (x *WriteResponse) GetSuggestedBatchBytes() uint32 {
@@ -1359,6 +1386,8 @@ type CompareAndSwapResponse struct {
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// For the WriteID of a later write.
 	WritePosition uint64 `protobuf:"varint,3,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	// The bounds of the range to which write_position belongs; absent if the partition is not split.
+	Bounds        *RangeBounds `protobuf:"bytes,530,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1441,13 @@ func (x *CompareAndSwapResponse) GetWritePosition() uint64 {
 		return x.WritePosition
 	}
 	return 0
+}
+
+func (x *CompareAndSwapResponse) GetBounds() *RangeBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 type ScanRequest struct {
@@ -1971,6 +2007,8 @@ type Refusal struct {
 	RangeBounds *RangeBounds `protobuf:"bytes,340,opt,name=range_bounds,json=rangeBounds,proto3" json:"range_bounds,omitempty"`
 	// With REASON_INVALID: the keys of a batch have different atomic prefixes.
 	CrossesPrefixes bool `protobuf:"varint,341,opt,name=crosses_prefixes,json=crossesPrefixes,proto3" json:"crosses_prefixes,omitempty"`
+	// With REASON_MOVED: the addressed range no longer exists, and a lower range of this group has its first key.
+	IsMerged bool `protobuf:"varint,530,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
 	// With REASON_UNAVAILABLE, only between nodes: the command rests on an outdated status of the group. Its sender must build a new one.
 	StaleCommand  bool `protobuf:"varint,250,opt,name=stale_command,json=staleCommand,proto3" json:"stale_command,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2066,6 +2104,13 @@ func (x *Refusal) GetRangeBounds() *RangeBounds {
 func (x *Refusal) GetCrossesPrefixes() bool {
 	if x != nil {
 		return x.CrossesPrefixes
+	}
+	return false
+}
+
+func (x *Refusal) GetIsMerged() bool {
+	if x != nil {
+		return x.IsMerged
 	}
 	return false
 }
@@ -2318,9 +2363,10 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12(\n" +
 	"\x10is_first_attempt\x18\x03 \x01(\bR\x0eisFirstAttempt\"7\n" +
 	"\x17GetWritePositionRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\"A\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"u\n" +
 	"\x18GetWritePositionResponse\x12%\n" +
-	"\x0ewrite_position\x18\x01 \x01(\x04R\rwritePosition\"f\n" +
+	"\x0ewrite_position\x18\x01 \x01(\x04R\rwritePosition\x122\n" +
+	"\x06bounds\x18\x92\x04 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"f\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
@@ -2363,11 +2409,12 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x03 \x03(\v2\x17.bulkmover.v1.ConditionR\n" +
 	"conditions\x120\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"u\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"\xa9\x01\n" +
 	"\x18ConditionalBatchResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"\x8c\x01\n" +
+	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\x122\n" +
+	"\x06bounds\x18\x92\x04 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\x8c\x01\n" +
 	"\x13AdvanceFenceRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x17\n" +
 	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1b\n" +
@@ -2376,10 +2423,11 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"isForRange\"`\n" +
 	"\x14AdvanceFenceResponse\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\fR\x05fence\x122\n" +
-	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\x85\x01\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xb9\x01\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0ewrite_position\x18\x02 \x01(\x04R\rwritePosition\x123\n" +
+	"\x0ewrite_position\x18\x02 \x01(\x04R\rwritePosition\x122\n" +
+	"\x06bounds\x18\x92\x04 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x123\n" +
 	"\x15suggested_batch_bytes\x18\xb4\x01 \x01(\rR\x13suggestedBatchBytes\"\xdf\x01\n" +
 	"\x15CompareAndSwapRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
@@ -2387,11 +2435,12 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x0eexpected_value\x18\x03 \x01(\fR\rexpectedValue\x12'\n" +
 	"\x0fexpected_absent\x18\x04 \x01(\bR\x0eexpectedAbsent\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x120\n" +
-	"\bwrite_id\x18\x06 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"s\n" +
+	"\bwrite_id\x18\x06 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\"\xa7\x01\n" +
 	"\x16CompareAndSwapResponse\x12\x18\n" +
 	"\aswapped\x18\x01 \x01(\bR\aswapped\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"\xb9\x01\n" +
+	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\x122\n" +
+	"\x06bounds\x18\x92\x04 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xb9\x01\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -2449,7 +2498,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\x96\x05\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xb4\x05\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12\x1d\n" +
@@ -2463,7 +2512,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"superseded\x12#\n" +
 	"\rsnapshot_lost\x18x \x01(\bR\fsnapshotLost\x12=\n" +
 	"\frange_bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\vrangeBounds\x12*\n" +
-	"\x10crosses_prefixes\x18\xd5\x02 \x01(\bR\x0fcrossesPrefixes\x12$\n" +
+	"\x10crosses_prefixes\x18\xd5\x02 \x01(\bR\x0fcrossesPrefixes\x12\x1c\n" +
+	"\tis_merged\x18\x92\x04 \x01(\bR\bisMerged\x12$\n" +
 	"\rstale_command\x18\xfa\x01 \x01(\bR\fstaleCommand\"\xe8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
@@ -2554,60 +2604,64 @@ var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(*RangeBounds)(nil),              // 35: bulkmover.v1.RangeBounds
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
-	8,  // 0: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
-	4,  // 1: bulkmover.v1.PutRequest.write_id:type_name -> bulkmover.v1.WriteID
-	4,  // 2: bulkmover.v1.DeleteRequest.write_id:type_name -> bulkmover.v1.WriteID
-	3,  // 3: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
-	4,  // 4: bulkmover.v1.BatchRequest.write_id:type_name -> bulkmover.v1.WriteID
-	3,  // 5: bulkmover.v1.ConditionalBatchRequest.mutations:type_name -> bulkmover.v1.Mutation
-	14, // 6: bulkmover.v1.ConditionalBatchRequest.conditions:type_name -> bulkmover.v1.Condition
-	4,  // 7: bulkmover.v1.ConditionalBatchRequest.write_id:type_name -> bulkmover.v1.WriteID
-	35, // 8: bulkmover.v1.AdvanceFenceResponse.bounds:type_name -> bulkmover.v1.RangeBounds
-	4,  // 9: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
-	2,  // 10: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	35, // 11: bulkmover.v1.OpenSnapshotResponse.bounds:type_name -> bulkmover.v1.RangeBounds
-	22, // 12: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
-	33, // 13: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
-	34, // 14: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
-	1,  // 15: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	32, // 16: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
-	35, // 17: bulkmover.v1.Refusal.range_bounds:type_name -> bulkmover.v1.RangeBounds
-	0,  // 18: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
-	7,  // 19: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
-	9,  // 20: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
-	11, // 21: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
-	12, // 22: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	20, // 23: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
-	13, // 24: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	15, // 25: bulkmover.v1.KV.ConditionalBatch:input_type -> bulkmover.v1.ConditionalBatchRequest
-	17, // 26: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
-	5,  // 27: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
-	22, // 28: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	24, // 29: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
-	26, // 30: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
-	27, // 31: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
-	27, // 32: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
-	29, // 33: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
-	8,  // 34: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	10, // 35: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	19, // 36: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	19, // 37: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	21, // 38: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	19, // 39: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	16, // 40: bulkmover.v1.KV.ConditionalBatch:output_type -> bulkmover.v1.ConditionalBatchResponse
-	18, // 41: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
-	6,  // 42: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
-	23, // 43: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	25, // 44: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
-	23, // 45: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
-	28, // 46: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
-	28, // 47: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
-	30, // 48: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	35, // 0: bulkmover.v1.GetWritePositionResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	8,  // 1: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
+	4,  // 2: bulkmover.v1.PutRequest.write_id:type_name -> bulkmover.v1.WriteID
+	4,  // 3: bulkmover.v1.DeleteRequest.write_id:type_name -> bulkmover.v1.WriteID
+	3,  // 4: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
+	4,  // 5: bulkmover.v1.BatchRequest.write_id:type_name -> bulkmover.v1.WriteID
+	3,  // 6: bulkmover.v1.ConditionalBatchRequest.mutations:type_name -> bulkmover.v1.Mutation
+	14, // 7: bulkmover.v1.ConditionalBatchRequest.conditions:type_name -> bulkmover.v1.Condition
+	4,  // 8: bulkmover.v1.ConditionalBatchRequest.write_id:type_name -> bulkmover.v1.WriteID
+	35, // 9: bulkmover.v1.ConditionalBatchResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	35, // 10: bulkmover.v1.AdvanceFenceResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	35, // 11: bulkmover.v1.WriteResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	4,  // 12: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
+	35, // 13: bulkmover.v1.CompareAndSwapResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	2,  // 14: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
+	35, // 15: bulkmover.v1.OpenSnapshotResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	22, // 16: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
+	33, // 17: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	34, // 18: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	1,  // 19: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
+	32, // 20: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	35, // 21: bulkmover.v1.Refusal.range_bounds:type_name -> bulkmover.v1.RangeBounds
+	0,  // 22: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
+	7,  // 23: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
+	9,  // 24: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
+	11, // 25: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
+	12, // 26: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
+	20, // 27: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	13, // 28: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
+	15, // 29: bulkmover.v1.KV.ConditionalBatch:input_type -> bulkmover.v1.ConditionalBatchRequest
+	17, // 30: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
+	5,  // 31: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
+	22, // 32: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	24, // 33: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
+	26, // 34: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
+	27, // 35: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	27, // 36: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	29, // 37: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	8,  // 38: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	10, // 39: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	19, // 40: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	19, // 41: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	21, // 42: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	19, // 43: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	16, // 44: bulkmover.v1.KV.ConditionalBatch:output_type -> bulkmover.v1.ConditionalBatchResponse
+	18, // 45: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
+	6,  // 46: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
+	23, // 47: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	25, // 48: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
+	23, // 49: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
+	28, // 50: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	28, // 51: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	30, // 52: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	38, // [38:53] is the sub-list for method output_type
+	23, // [23:38] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_kv_proto_init() }

@@ -55,6 +55,14 @@ func (b *RangeBounds) ContainsKey(key []byte) bool {
 	return bytes.Compare(b.GetStartKey(), key) <= 0 && (len(b.GetEndKey()) == 0 || bytes.Compare(key, b.EndKey) < 0)
 }
 
+// JoinBounds returns the bounds from the start of lower to the end of upper, or nil if those have every key.
+func JoinBounds(lower, upper *RangeBounds) *RangeBounds {
+	if joined := (&RangeBounds{StartKey: lower.GetStartKey(), EndKey: upper.GetEndKey()}); !joined.IsFull() {
+		return joined
+	}
+	return nil
+}
+
 // NewOutOfRangeRefusal returns the refusal of a request that needs a key outside [startKey, endKey), which are the
 // bounds of the range with name.
 func NewOutOfRangeRefusal(name string, startKey, endKey []byte) error {

@@ -66,7 +66,7 @@ func (x PlanSplitRequest_Metric) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PlanSplitRequest_Metric.Descriptor instead.
 func (PlanSplitRequest_Metric) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{7, 0}
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // RangeBounds is the keys [start_key, end_key) of one range of a partition. An empty field is no bound.
@@ -346,6 +346,68 @@ func (x *SplitPartitionRequest) GetSequenceNumber() uint64 {
 	return 0
 }
 
+type MergePartitionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The first key of the upper range.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// From GetSequenceNumber.
+	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MergePartitionRequest) Reset() {
+	*x = MergePartitionRequest{}
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergePartitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergePartitionRequest) ProtoMessage() {}
+
+func (x *MergePartitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergePartitionRequest.ProtoReflect.Descriptor instead.
+func (*MergePartitionRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MergePartitionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MergePartitionRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *MergePartitionRequest) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
 type SampleKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of a range, which for the lowest one is that of its partition.
@@ -356,7 +418,7 @@ type SampleKeysRequest struct {
 
 func (x *SampleKeysRequest) Reset() {
 	*x = SampleKeysRequest{}
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +430,7 @@ func (x *SampleKeysRequest) String() string {
 func (*SampleKeysRequest) ProtoMessage() {}
 
 func (x *SampleKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +443,7 @@ func (x *SampleKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleKeysRequest.ProtoReflect.Descriptor instead.
 func (*SampleKeysRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{5}
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SampleKeysRequest) GetName() string {
@@ -406,7 +468,7 @@ type KeySample struct {
 
 func (x *KeySample) Reset() {
 	*x = KeySample{}
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +480,7 @@ func (x *KeySample) String() string {
 func (*KeySample) ProtoMessage() {}
 
 func (x *KeySample) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +493,7 @@ func (x *KeySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySample.ProtoReflect.Descriptor instead.
 func (*KeySample) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{6}
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeySample) GetKeys() []*KeySample_Key {
@@ -465,7 +527,7 @@ type PlanSplitRequest struct {
 
 func (x *PlanSplitRequest) Reset() {
 	*x = PlanSplitRequest{}
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +539,7 @@ func (x *PlanSplitRequest) String() string {
 func (*PlanSplitRequest) ProtoMessage() {}
 
 func (x *PlanSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +552,7 @@ func (x *PlanSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSplitRequest.ProtoReflect.Descriptor instead.
 func (*PlanSplitRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanSplitRequest) GetName() string {
@@ -518,7 +580,7 @@ type SplitPlan struct {
 
 func (x *SplitPlan) Reset() {
 	*x = SplitPlan{}
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +592,7 @@ func (x *SplitPlan) String() string {
 func (*SplitPlan) ProtoMessage() {}
 
 func (x *SplitPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +605,7 @@ func (x *SplitPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPlan.ProtoReflect.Descriptor instead.
 func (*SplitPlan) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SplitPlan) GetKey() []byte {
@@ -571,7 +633,7 @@ type KeySample_Key struct {
 
 func (x *KeySample_Key) Reset() {
 	*x = KeySample_Key{}
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +645,7 @@ func (x *KeySample_Key) String() string {
 func (*KeySample_Key) ProtoMessage() {}
 
 func (x *KeySample_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_ranges_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_ranges_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +658,7 @@ func (x *KeySample_Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySample_Key.ProtoReflect.Descriptor instead.
 func (*KeySample_Key) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{6, 0}
+	return file_bulkmoverpb_ranges_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *KeySample_Key) GetKey() []byte {
@@ -633,6 +695,10 @@ const file_bulkmoverpb_ranges_proto_rawDesc = "" +
 	"\x15SplitPartitionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
+	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"f\n" +
+	"\x15MergePartitionRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
 	"\x0fsequence_number\x18\x0f \x01(\x04R\x0esequenceNumber\"'\n" +
 	"\x11SampleKeysRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xfa\x01\n" +
@@ -667,7 +733,7 @@ func file_bulkmoverpb_ranges_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_ranges_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulkmoverpb_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_bulkmoverpb_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_bulkmoverpb_ranges_proto_goTypes = []any{
 	(PlanSplitRequest_Metric)(0),   // 0: bulkmover.v1.PlanSplitRequest.Metric
 	(*RangeBounds)(nil),            // 1: bulkmover.v1.RangeBounds
@@ -675,16 +741,17 @@ var file_bulkmoverpb_ranges_proto_goTypes = []any{
 	(*ListRangesResponse)(nil),     // 3: bulkmover.v1.ListRangesResponse
 	(*SetAtomicPrefixRequest)(nil), // 4: bulkmover.v1.SetAtomicPrefixRequest
 	(*SplitPartitionRequest)(nil),  // 5: bulkmover.v1.SplitPartitionRequest
-	(*SampleKeysRequest)(nil),      // 6: bulkmover.v1.SampleKeysRequest
-	(*KeySample)(nil),              // 7: bulkmover.v1.KeySample
-	(*PlanSplitRequest)(nil),       // 8: bulkmover.v1.PlanSplitRequest
-	(*SplitPlan)(nil),              // 9: bulkmover.v1.SplitPlan
-	(*KeySample_Key)(nil),          // 10: bulkmover.v1.KeySample.Key
+	(*MergePartitionRequest)(nil),  // 6: bulkmover.v1.MergePartitionRequest
+	(*SampleKeysRequest)(nil),      // 7: bulkmover.v1.SampleKeysRequest
+	(*KeySample)(nil),              // 8: bulkmover.v1.KeySample
+	(*PlanSplitRequest)(nil),       // 9: bulkmover.v1.PlanSplitRequest
+	(*SplitPlan)(nil),              // 10: bulkmover.v1.SplitPlan
+	(*KeySample_Key)(nil),          // 11: bulkmover.v1.KeySample.Key
 }
 var file_bulkmoverpb_ranges_proto_depIdxs = []int32{
 	1,  // 0: bulkmover.v1.ListRangesResponse.ranges:type_name -> bulkmover.v1.RangeBounds
 	2,  // 1: bulkmover.v1.SetAtomicPrefixRequest.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	10, // 2: bulkmover.v1.KeySample.keys:type_name -> bulkmover.v1.KeySample.Key
+	11, // 2: bulkmover.v1.KeySample.keys:type_name -> bulkmover.v1.KeySample.Key
 	2,  // 3: bulkmover.v1.KeySample.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
 	0,  // 4: bulkmover.v1.PlanSplitRequest.metric:type_name -> bulkmover.v1.PlanSplitRequest.Metric
 	5,  // [5:5] is the sub-list for method output_type
@@ -705,7 +772,7 @@ func file_bulkmoverpb_ranges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_ranges_proto_rawDesc), len(file_bulkmoverpb_ranges_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

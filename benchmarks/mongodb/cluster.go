@@ -82,7 +82,9 @@ func (c *cluster) startProcesses() error {
 			}
 			err := c.startProcess("mongod", set.portOffset+member, set.roleFlag, "--replSet", set.name,
 				"--dbpath", directory,
-				"--wiredTigerCacheSizeGB=4", "--setParameter=shutdownTimeoutMillisForSignaledShutdown=100")
+				"--wiredTigerCacheSizeGB=4", "--setParameter=shutdownTimeoutMillisForSignaledShutdown=100",
+				// By default a moveCollection of any size lasts five minutes.
+				"--setParameter=reshardingMinimumOperationDurationMillis=0")
 			if err != nil {
 				return err
 			}

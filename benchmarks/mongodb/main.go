@@ -1,4 +1,4 @@
-// Command mongodb measures MongoDB's moveRange on the data and under the traffic of "bulkmover bench",
+// Command mongodb measures MongoDB's moveRange or moveCollection on the data and under the traffic of "bulkmover bench",
 // and checks every answer against the same model. It is a separate module, so that the product does not
 // depend on the MongoDB driver. See journal/peers.md.
 package main
@@ -41,6 +41,8 @@ type comparison struct {
 	seed                              uint64
 	sizeMegabytes, otherSizeMegabytes uint64
 	warmup, baseline                  time.Duration
+	// movesCollection selects one moveCollection of an unsharded collection, instead of a moveRange for each range.
+	movesCollection bool
 	// rates are those of the moving collection, and of each shard's two other collections together.
 	rates benchmark.Rates
 
@@ -61,6 +63,7 @@ func main() {
 	flag.DurationVar(&c.baseline, "baseline", 15*time.Second, "the length of the baseline")
 	flag.Float64Var(&c.rates.Reads, "reads", 1000, "the reads/s of the moving collection, and of each shard's others")
 	flag.Float64Var(&c.rates.Writes, "writes", 150, "the writes/s of the moving collection, and of each shard's others")
+	flag.BoolVar(&c.movesCollection, "move-collection", false, "measure moveCollection instead of moveRange")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := c.performRun(ctx)
@@ -137,11 +140,13 @@ func (c *comparison) loadPartitions(ctx context.Context) error {
 	for _, p := range c.partitions {
 		commands = append(commands, newCommand("enableSharding", p.Partition, bson.M{"primaryShard": p.shard}))
 	}
-	commands = append(commands, newCommand("shardCollection", movingNamespace, bson.M{"key": bson.M{"_id": 1}}),
-		newCommand("configureCollectionBalancing", movingNamespace, bson.M{"enableAutoMerger": false}))
-	bounds := c.listRangeBounds()
-	for _, bound := range bounds[1 : len(bounds)-1] {
-		commands = append(commands, newCommand("split", movingNamespace, bson.M{"middle": bound}))
+	if !c.movesCollection {
+		commands = append(commands, newCommand("shardCollection", movingNamespace, bson.M{"key": bson.M{"_id": 1}}),
+			newCommand("configureCollectionBalancing", movingNamespace, bson.M{"enableAutoMerger": false}))
+		bounds := c.listRangeBounds()
+		for _, bound := range bounds[1 : len(bounds)-1] {
+			commands = append(commands, newCommand("split", movingNamespace, bson.M{"middle": bound}))
+		}
 	}
 	if err := retryCommands(ctx, c.router.client, commands...); err != nil {
 		return err

@@ -65,12 +65,21 @@ func (c *comparison) runTraffic(ctx context.Context) (map[string]*workload.Strea
 	return results, group.Wait()
 }
 
-// moveRanges moves one range at a time, because a shard takes part in only one migration at once.
-func (c *comparison) moveRanges(ctx context.Context) error {
+// listMoveCommands returns commands to run one at a time, because a shard takes part in only one migration at once.
+func (c *comparison) listMoveCommands() (commands []bson.D) {
+	if c.movesCollection {
+		return []bson.D{newCommand("moveCollection", movingNamespace, bson.M{"toShard": destinationShard})}
+	}
 	bounds := c.listRangeBounds()
 	for index, end := range bounds[1:] {
-		command := newCommand("moveRange", movingNamespace,
-			bson.M{"min": bounds[index], "max": end, "toShard": destinationShard})
+		commands = append(commands,
+			newCommand("moveRange", movingNamespace, bson.M{"min": bounds[index], "max": end, "toShard": destinationShard}))
+	}
+	return commands
+}
+
+func (c *comparison) movePartition(ctx context.Context) error {
+	for _, command := range c.listMoveCommands() {
 		if err := runCommand(ctx, c.router.client, command); err != nil {
 			return err
 		}
@@ -89,7 +98,7 @@ func (c *comparison) measureMove(ctx context.Context) error {
 		if err := notify.Sleep(ctx, time.Until(start)); err != nil {
 			return err
 		}
-		err := c.moveRanges(ctx)
+		err := c.movePartition(ctx)
 		end = time.Now()
 		return err
 	})

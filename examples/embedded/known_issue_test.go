@@ -7,7 +7,7 @@ import (
 
 // Each test is expected to show its bug, and fails once that is fixed.
 
-// See journal/bug-example-power-loss-with-damaged-node.md.
+// See journal/bugs/example.md#example-power-loss-with-damaged-node.
 func TestKnownIssuePowerLossThatDestroysOneLogNeedsAnOperator(t *testing.T) {
 	t.Parallel()
 	fixture := newPowerLossFixture(t)
@@ -24,7 +24,7 @@ func TestKnownIssuePowerLossThatDestroysOneLogNeedsAnOperator(t *testing.T) {
 	fixture.requireValue("new")
 }
 
-// See journal/bug-example-power-loss-with-damaged-node.md.
+// See journal/bugs/example.md#example-power-loss-with-damaged-node.
 func TestKnownIssueRestoredFormerLeaderStopsARebootedGroup(t *testing.T) {
 	t.Parallel()
 	fixture := newOldDiskFixture(t)

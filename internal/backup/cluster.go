@@ -19,14 +19,21 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/tcpdial"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
 	// stallTimeout ends a backup or a restore that does not advance. Repeating it resumes it.
-	stallTimeout   = 2 * time.Minute
-	fileBlockBytes = 256 << 10
+	stallTimeout = 2 * time.Minute
+	// An eighth of bulkMemoryBytes can be in flight to this process. It holds no exports.
+	bulkMemoryBytes = 256 << 20
+	// downloadBlockBytes occupies a node's link of 1 Gbit/s for 0.5 ms.
+	downloadBlockBytes = 64 << 10
+	// unlimitedBytesPerSecond leaves the pacing to the nodes.
+	unlimitedBytesPerSecond = 1 << 40
 )
 
 // Progress describes a backup or a restore that is running. The sizes are those of keys and values.
@@ -40,6 +47,8 @@ type Progress struct {
 type Cluster struct {
 	admin bulkmoverpb.AdminClient
 	pool  *transport.Pool
+	// bulk is this process's end of the files' streams.
+	bulk *bulk.Service
 	// callPeer performs the calls of a transfer that go to a node.
 	callPeer transfer.Executor
 	status   atomic.Pointer[bulkmoverpb.ClusterStatus]
@@ -66,6 +75,10 @@ func NewCluster(ctx context.Context, cluster *client.Client, certificateDirector
 		}
 	}
 	c.pool = transport.NewPool(config)
+	c.bulk = bulk.NewService(bulk.Config{
+		Budget: pacing.NewBudget(pacing.Config{FixedBytesPerSecond: unlimitedBytesPerSecond}), MemoryBytes: bulkMemoryBytes,
+		MaxBlockBytes: downloadBlockBytes,
+	})
 	c.callPeer = grpcpeer.NewExecutor(func(address clusterpb.PeerAddress) (grpc.ClientConnInterface, error) {
 		connection, err := c.pool.Get(address, transport.ClassControl)
 		return backupConnection{connection}, err

@@ -182,7 +182,8 @@ func (c *creation) listRanges(ctx context.Context) ([]*bulkmoverpb.Partition, er
 		return nil, err
 	}
 	if c.creationID != 0 && described.CreationId != c.creationID {
-		return nil, bulkmoverpb.NewInvalid("partition %q was dropped and created again during its backup", c.partition)
+		return nil, bulkmoverpb.NewInvalid(
+			"partition %q was dropped and created again during its backup, or the control group was rebuilt", c.partition)
 	}
 	if c.creationID, c.totalBytes = described.CreationId, described.LogicalBytes; len(described.Ranges) == 0 {
 		return []*bulkmoverpb.Partition{described}, nil

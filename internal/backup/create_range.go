@@ -4,18 +4,17 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/backup/filestream"
 	"github.com/porchester-graph/bulkmover/internal/backup/repository"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move"
@@ -50,15 +49,12 @@ type rangeBackup struct {
 	fail context.CancelCauseFunc
 	// storedFiles has the checksum of each file that is in the location.
 	storedFiles sync.Map
-	// limitedDownload admits one download at a time under a rate limit, which the node applies to each.
-	limitedDownload *semaphore.Weighted
 }
 
 func (c *creation) newRangeBackup(described *bulkmoverpb.Partition) *rangeBackup {
 	group := c.getGroupAddress(described.Group)
 	return &rangeBackup{
 		creation: c, name: described.Name, group: group, leader: clustergrpc.NewBackupClient(c.pool.NewGroupCaller(group.ListAddresses())),
-		limitedDownload: semaphore.NewWeighted(1),
 	}
 }
 
@@ -116,10 +112,6 @@ func (b *rangeBackup) copyFiles(ctx context.Context, minIndex uint64) (*clusterp
 	copying.members, copying.minIndex = b.group.ListAddresses(), minIndex
 	copying.session.MaxBytesPerSecond = b.options.MaxBytesPerSecond
 	copying.onAccept = func(item *transfer.Item) { b.recordItem(item, copying.state.Move) }
-	// A first batch need not wait.
-	if copying.isCovered() {
-		copying.lastChangesAt = time.Time{}
-	}
 	var stalls stallDetector
 	_ = transfer.Run(ctx, calls, b.executeCall, func() bool {
 		isDone := copying.step(max(maxBufferedChunks/int(b.copyingRangeCount.Load()), minBufferedChunks), b.options.MaxChunkBytes)
@@ -195,27 +187,14 @@ func (b *rangeBackup) downloadFile(ctx context.Context, request *clusterpb.Stage
 	if err != nil {
 		return err
 	}
-	file, read := request.File, &clusterpb.ReadFileRequest{
-		StoreId: request.StoreId, File: request.File, Priority: request.Priority, MinBytesPerSecond: request.MinBytesPerSecond,
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := node.DownloadFile(ctx)
+	if err != nil {
+		return err
 	}
-	if request.MaxBytesPerSecond > 0 {
-		if err := b.limitedDownload.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer b.limitedDownload.Release(1)
-		read.MaxBytesPerSecond = uint64(float64(request.MaxBytesPerSecond)*float64(file.Size)/float64(max(request.LogicalBytes, 1))) + 1
-	}
-	stream, err := node.ReadFile(ctx, read)
-	for err == nil && uint64(content.Size()) < file.Size {
-		var block *clusterpb.FileBlock
-		if block, err = stream.Recv(); err == nil {
-			_, err = content.Write(block.Data)
-			b.receivedBytes.Add(uint64(len(block.Data)))
-			reportProgress(uint64(content.Size()))
-		}
-	}
-	if received := content.DescribeFile(); err == nil && (received.Size != file.Size || received.FormatChecksum() != file.FormatChecksum()) {
-		return fmt.Errorf("the download of file %s does not match its checksum", file.FormatChecksum())
-	}
-	return err
+	return b.bulk.ReceiveExternalFile(ctx, filestream.NewConnection(stream, cancel), request, content, func(byteCount uint64) {
+		b.receivedBytes.Add(byteCount)
+		reportProgress(uint64(content.Size()))
+	})
 }

@@ -38,8 +38,10 @@ type rangeCopy struct {
 	minIndex     uint64
 	// state has the coverage and the checkpoint of the files. Its result table is past every exporter's, so that no batch
 	// carries write results.
-	state         *clusterpb.StoreState
-	lastChangesAt time.Time
+	state *clusterpb.StoreState
+	// lastChangesAt is the start of the latest change batch. hasFinalChanges is true if state had full coverage then.
+	lastChangesAt   time.Time
+	hasFinalChanges bool
 	// onAccept is called for each chunk or change batch that has become part of the backup, after state has changed.
 	onAccept func(*transfer.Item)
 
@@ -99,7 +101,10 @@ func (c *rangeCopy) step(maxChunkCount int, maxChunkBytes uint64) (isDone bool) 
 	}
 	interval := copyChangesInterval
 	if c.isCovered() {
-		interval, position.WrittenBytesPerSecond = finalChangesInterval, c.replicas.GetNewestReport().GetWrittenBytesPerSecond()
+		interval, position.WrittenBytesPerSecond = 0, c.replicas.GetNewestReport().GetWrittenBytesPerSecond()
+	}
+	if c.hasFinalChanges {
+		interval = finalChangesInterval
 	}
 	c.session.Step(position, exporters, []clusterpb.PeerAddress{receiverAddress})
 	if c.hasLostChanges = len(exporters) > 0 && c.session.AreAllBelowFloor(exporters); c.hasLostChanges {
@@ -107,7 +112,7 @@ func (c *rangeCopy) step(maxChunkCount int, maxChunkBytes uint64) (isDone bool) 
 	}
 	isDue := c.session.HasChangeBacklog() || len(c.session.ListChanges()) == 0 && c.calls.Now.Sub(c.lastChangesAt) >= interval
 	if isDue && c.hasRoom() && c.session.StartChanges(0, clusterpb.Priority_PRIORITY_MOVE_CHANGES) != nil {
-		c.lastChangesAt = c.calls.Now
+		c.lastChangesAt, c.hasFinalChanges = c.calls.Now, c.isCovered()
 	}
 	for c.hasRoom() && c.session.CountChunks() < maxChunkCount && c.session.StartChunk(keyrange.Set{c.bounds}, maxChunkBytes) != nil {
 	}

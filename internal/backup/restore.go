@@ -15,6 +15,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/backup/filestream"
 	"github.com/porchester-graph/bulkmover/internal/backup/location"
 	"github.com/porchester-graph/bulkmover/internal/backup/repository"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -34,7 +35,8 @@ const (
 
 // RestoreOptions names the partition that a restore creates.
 type RestoreOptions struct {
-	Name  string
+	Name string
+	// Group is the owner; 0 lets the control group choose one.
 	Group uint64
 	// MaxBytesPerSecond limits the keys and values that each replica receives; 0 is no limit.
 	MaxBytesPerSecond uint64
@@ -72,26 +74,27 @@ type rejectedError struct{ error }
 
 func (e rejectedError) Unwrap() error { return e.error }
 
-// Restore creates a partition with the records of manifest, and returns its creation ID once it serves. The partition does
-// not exist before. It continues an interrupted restore of the same records.
+// Restore creates a partition with the records of manifest, and returns its creation ID and group once it serves. The
+// partition does not exist before. It continues an interrupted restore of the same records.
 func (c *Cluster) Restore(
 	ctx context.Context, source location.Location, manifest *repository.Manifest, options RestoreOptions,
-) (creationID uint64, err error) {
+) (*bulkmoverpb.Restore, error) {
 	reader, err := repository.OpenReader(ctx, source, manifest)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer reader.Close()
 	summary := repository.GetSummary(manifest)
 	chunkBytes, changeBytes := repository.SumFileBytes(manifest.Ranges...)
 	begun, err := c.admin.BeginRestore(ctx, &bulkmoverpb.BeginRestoreRequest{
-		Name: options.Name, Group: options.Group, TimeoutMs: options.getTimeoutMs(), Content: &bulkmoverpb.RestoreContent{
+		Name: options.Name, Group: options.Group, ChoosesGroup: options.Group == 0, TimeoutMs: options.getTimeoutMs(),
+		Content: &bulkmoverpb.RestoreContent{
 			Version: summary.Version, KeyCount: summary.KeyCount, LogicalBytes: summary.LogicalBytes, Digest: summary.FormatDigest(),
 			StoredBytes: chunkBytes + changeBytes, AtomicPrefix: manifest.AtomicPrefix,
 		},
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	running := &restore{Cluster: c, options: options, reader: reader}
 	running.latest.Store(begun)
@@ -100,12 +103,12 @@ func (c *Cluster) Restore(
 	}
 	switch {
 	case err == nil:
-		return begun.Id, nil
+		return begun, nil
 	case errors.Is(err, repository.ErrDamaged) || errors.Is(err, repository.ErrPruned) || errors.As(err, &rejectedError{}):
 		_ = running.sendUpdate(ctx, bulkmoverpb.UpdateRestoreRequest_ACTION_ABORT) // If it fails, the restore expires.
-		return 0, err
+		return nil, err
 	}
-	return 0, &InterruptedError{err}
+	return nil, &InterruptedError{err}
 }
 
 func (r *restore) sendUpdate(ctx context.Context, action bulkmoverpb.UpdateRestoreRequest_Action) error {
@@ -154,7 +157,7 @@ func (r *restore) copyChunks(ctx context.Context, totalBytes uint64) error {
 	renewals.Go(func() { r.runRenewals(ctx) })
 	calls := transfer.NewCalls(time.Now())
 	spec := &clusterpb.MoveSpec{
-		Id: r.latest.Load().Id, Partition: r.options.Name, Destination: &clusterpb.GroupAddress{Id: r.options.Group},
+		Id: r.latest.Load().Id, Partition: r.options.Name, Destination: &clusterpb.GroupAddress{Id: r.latest.Load().Group},
 		Options: &bulkmoverpb.MoveOptions{MaxRate: r.options.MaxBytesPerSecond},
 	}
 	restorer := mover.NewRestorer(calls, spec)
@@ -208,20 +211,36 @@ func (r *restore) uploadChunk(ctx context.Context, call transfer.Call, chunk *cl
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	stream, err := node.UploadChunk(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// A failed Send has ended the stream, whose status CloseAndRecv returns.
-	err = stream.Send(&clusterpb.FileBlock{StoreId: r.latest.Load().Id, Chunk: chunk})
-	block := make([]byte, fileBlockBytes)
-	for offset := int64(0); err == nil && offset < content.Size(); offset += fileBlockBytes {
-		byteCount, readError := content.ReadAt(block, offset)
-		if readError != nil && !errors.Is(readError, io.EOF) {
-			return nil, readError
-		}
-		err = stream.Send(&clusterpb.FileBlock{Data: block[:byteCount]})
-		call.ReportProgress(uint64(offset) + uint64(byteCount))
+	_ = stream.Send(&clusterpb.FileBlock{StoreId: r.latest.Load().Id, Chunk: chunk}) // The next Recv returns the cause of a failure.
+	err = r.bulk.SendExternalFile(ctx, filestream.NewConnection(stream, cancel), func(*clusterpb.File) (io.ReadCloser, bool) {
+		return io.NopCloser(&progressReader{content: content, onProgress: call.ReportProgress}), true
+	})
+	if err != nil {
+		return nil, err
 	}
-	return stream.CloseAndRecv()
+	response, err := stream.Recv()
+	if err == nil && response.Chunk.GetSummary() == nil {
+		err = errors.New("the response to an upload has no summary")
+	}
+	return response.GetChunk(), err
+}
+
+// progressReader reports its offset after each read.
+type progressReader struct {
+	content    io.ReaderAt
+	offset     int64
+	onProgress func(uint64)
+}
+
+func (r *progressReader) Read(output []byte) (int, error) {
+	byteCount, err := r.content.ReadAt(output, r.offset)
+	r.offset += int64(byteCount)
+	r.onProgress(uint64(r.offset))
+	return byteCount, err
 }

@@ -114,7 +114,7 @@ func writeQuarantinedCopies(table *textTable, groupID uint64, names []string) {
 	}
 	if len(names) > 0 {
 		table.addLine("'bulkmover node export' saves a copy. 'bulkmover partition discard-copy' deletes it, and so does " +
-			"a creation, drop or move of its name in this group.")
+			"a drop of its name in this group. Before an upgrade is finalized, so can a creation or a move.")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -19,7 +20,9 @@ import (
 
 const (
 	// restorePollInterval separates two statuses. A group must wait in both, so that an election is not taken for a wait.
-	restorePollInterval  = time.Second
+	restorePollInterval = time.Second
+	// restoreStatusTimeout bounds the wait for a control group that may have no leader. One that has been accepted, or has
+	// answered, gets restoreSettleTimeout.
 	restoreStatusTimeout = 3 * time.Second
 	// restoreSettleTimeout is how long a group may lack a leader without a request for acceptance, as while its nodes start.
 	restoreSettleTimeout = 15 * time.Second
@@ -82,8 +85,8 @@ func newRestoreView(group *bulkmoverpb.GroupStatus) *restoreView {
 }
 
 // listLeaderlessGroups describes the data groups without a leader, by ID.
-func (in *invocation) listLeaderlessGroups() (map[uint64]*restoreView, error) {
-	ctx, cancel := context.WithTimeout(in.ctx, restoreStatusTimeout)
+func (in *invocation) listLeaderlessGroups(timeout time.Duration) (map[uint64]*restoreView, error) {
+	ctx, cancel := context.WithTimeout(in.ctx, timeout)
 	defer cancel()
 	cluster, err := in.client.Admin().GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
 	views := map[uint64]*restoreView{}
@@ -98,7 +101,7 @@ func (in *invocation) listLeaderlessGroups() (map[uint64]*restoreView, error) {
 // previewAllRestores prints what acceptAllRestores would accept.
 func (in *invocation) previewAllRestores() error {
 	for deadline := time.Now().Add(dryRunSettleTimeout); ; {
-		views, err := in.listLeaderlessGroups()
+		views, err := in.listLeaderlessGroups(restoreStatusTimeout)
 		isSettled := err == nil && !slices.ContainsFunc(slices.Collect(maps.Values(views)),
 			func(view *restoreView) bool { return view.State == restoreUnavailable })
 		switch {
@@ -143,7 +146,7 @@ type restoreRun struct {
 	mutex sync.Mutex
 	// started has the groups whose acceptance has begun. Those in progress have restoreWaiting.
 	started map[uint64]*restoreView
-	// changedAt is when an acceptance last began or ended.
+	// changedAt is when an acceptance last began or ended, or when fewer groups than ever lacked a leader.
 	changedAt time.Time
 }
 
@@ -152,11 +155,17 @@ func (in *invocation) acceptAllRestores(lostGroups []uint64) error {
 	run := &restoreRun{invocation: in, started: map[uint64]*restoreView{}, changedAt: time.Now()}
 	var previous map[uint64]*restoreView
 	var statusError error
+	statusTimeout, fewestCount := restoreStatusTimeout, math.MaxInt
 	for isDone, isLossDeclared := false, len(lostGroups) == 0; !isDone && in.ctx.Err() == nil; {
-		leaderless, err := in.listLeaderlessGroups()
-		if statusError = err; err != nil {
-			run.acceptControlGroup()
-		} else if !isLossDeclared {
+		leaderless, err := in.listLeaderlessGroups(statusTimeout)
+		if err == nil || run.acceptControlGroup() {
+			statusTimeout = restoreSettleTimeout
+		}
+		if err == nil && len(leaderless) < fewestCount {
+			fewestCount = len(leaderless)
+			run.recordProgress()
+		}
+		if statusError = err; err == nil && !isLossDeclared {
 			isLossDeclared = true
 			if _, err := in.client.Admin().AcceptRestore(in.ctx, &bulkmoverpb.AcceptRestoreRequest{LostGroups: lostGroups}); err != nil {
 				return err
@@ -203,17 +212,25 @@ func (r *restoreRun) isDone(hasEveryLeader bool) bool {
 	return hasEveryLeader || time.Since(r.changedAt) > restoreSettleTimeout
 }
 
+func (r *restoreRun) recordProgress() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.changedAt = time.Now()
+}
+
 // acceptControlGroup does nothing unless that group waits. Its node refuses the request if it has a leader by then.
-func (r *restoreRun) acceptControlGroup() {
+func (r *restoreRun) acceptControlGroup() (isAccepted bool) {
 	view := r.describeControlWait()
 	if view == nil || r.started[0] != nil {
-		return
+		return false
 	}
-	if _, err := r.client.Admin().AcceptRestore(r.ctx, &bulkmoverpb.AcceptRestoreRequest{}); err == nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		view.State, r.started[0], r.changedAt = restoreAccepted, view, time.Now()
+	if _, err := r.client.Admin().AcceptRestore(r.ctx, &bulkmoverpb.AcceptRestoreRequest{}); err != nil {
+		return false
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	view.State, r.started[0], r.changedAt = restoreAccepted, view, time.Now()
+	return true
 }
 
 func (r *restoreRun) startAcceptance(view *restoreView) {

@@ -256,6 +256,11 @@ func pruneBackups(in *invocation, target location.Location, partition string, op
 			view.Deleted, view.FreedBytes = append(view.Deleted, mapSlice(result.Deleted, newBackupView)...), view.FreedBytes+result.FreedBytes
 		}
 	}
+	if partition != "" && failures == nil && view.FreedBytes == 0 {
+		if entries, err := repository.ListBackups(in.ctx, target, partition); len(entries) == 0 {
+			return cmp.Or(err, repository.Selection{Partition: partition}.NewNotFoundError(target))
+		}
+	}
 	return cmp.Or(in.printResult(view, func(table *textTable) {
 		if len(view.Deleted) > 0 {
 			addBackupRows(table, view.Deleted)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/backup"
@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	// concurrentBackupCount hides the fixed cost of each small partition.
-	concurrentBackupCount = 4
-	maxKeepChanges        = 365 * 24 * time.Hour
+	// Concurrent backups hide the round trips of each. A partition over maxSmallBackupBytes holds whole chunks in memory, and so
+	// takes largeBackupSlotCount of the slots.
+	backupSlotCount, largeBackupSlotCount = 16, 4
+	maxSmallBackupBytes                   = 8 << 20
+	maxKeepChanges                        = 365 * 24 * time.Hour
 )
 
 type createdBackupView struct {
@@ -135,30 +137,40 @@ func (j *backupJob) backUpAll() error {
 	if err != nil {
 		return err
 	}
-	var backups errgroup.Group
-	if backups.SetLimit(concurrentBackupCount); j.options.MaxBytesPerSecond > 0 {
-		backups.SetLimit(1)
-	}
+	var backups sync.WaitGroup
+	slots := semaphore.NewWeighted(backupSlotCount)
 	for _, partition := range listed.Partitions {
 		j.expectedBytes += partition.LogicalBytes
 	}
 	views, failures := make([]*createdBackupView, len(listed.Partitions)), make([]error, len(listed.Partitions))
 	for index, partition := range listed.Partitions {
-		backups.Go(func() (err error) {
-			if j.in.ctx.Err() != nil {
-				return nil
-			}
+		slotCount := j.countSlots(partition)
+		if slots.Acquire(j.in.ctx, slotCount) != nil {
+			break
+		}
+		backups.Go(func() {
+			defer slots.Release(slotCount)
+			var err error
 			views[index], err = j.backUpPartition(partition.Name)
 			if err != nil && bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_NOT_FOUND {
 				failures[index] = fmt.Errorf("partition %q: %w", partition.Name, err)
 			}
-			return nil
 		})
 	}
-	_ = backups.Wait()
+	backups.Wait()
 	j.printer.clear()
 	views = slices.DeleteFunc(views, func(view *createdBackupView) bool { return view == nil })
 	return cmp.Or(j.in.printResult(views, func(table *textTable) { addCreatedBackupRows(table, views) }), errors.Join(failures...), j.in.ctx.Err())
+}
+
+func (j *backupJob) countSlots(partition *bulkmoverpb.Partition) int64 {
+	switch {
+	case j.options.MaxBytesPerSecond > 0:
+		return backupSlotCount // The limit applies to each backup.
+	case partition.LogicalBytes > maxSmallBackupBytes || partition.UnavailableReason != "":
+		return largeBackupSlotCount
+	}
+	return 1
 }
 
 func addCreatedBackupRows(table *textTable, views []*createdBackupView) {

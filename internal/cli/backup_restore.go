@@ -3,6 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +15,9 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/backup/location"
 	"github.com/porchester-graph/bulkmover/internal/backup/repository"
 )
+
+// maxListedPartitionCount bounds the manifests that are read for an error message.
+const maxListedPartitionCount = 20
 
 type restoredPartitionView struct {
 	Name         string `json:"name"`
@@ -27,7 +33,7 @@ func newBackupRestoreCommand() *cobra.Command {
 	var options *backup.RestoreOptions
 	var getSelection func() repository.Selection
 	cmd := newClientCommand(&cobra.Command{
-		Use:   "restore LOCATION PARTITION --group G",
+		Use:   "restore LOCATION PARTITION [--group G]",
 		Short: "Create a partition from a backup",
 		Long: `Create PARTITION from the newest selected backup. The partition does not exist until it is complete and its digest
 is checked. A repeated command resumes an interrupted restore.
@@ -35,7 +41,7 @@ is checked. A repeated command resumes an interrupted restore.
 The backup is that of the partition with the same name, or of the only one in LOCATION, unless --partition names another.
 
 ` + locationHelp,
-		Example: "  bulkmover backup restore /mnt/backups users --group 1\n" +
+		Example: "  bulkmover backup restore /mnt/backups users\n" +
 			"  bulkmover backup restore s3://backups/production users-copy --partition users --version 1200 --group 2",
 		Args: requireArguments("LOCATION", "PARTITION"),
 	}, func(in *invocation) error {
@@ -49,10 +55,8 @@ The backup is that of the partition with the same name, or of the only one in LO
 		}
 		selection := getSelection()
 		if selection.Partition == "" && selection.ID == "" {
-			if entries, err := repository.ListBackups(in.ctx, source, options.Name); err != nil {
+			if selection.Partition, err = in.selectBackedUpPartition(source, options.Name); err != nil {
 				return err
-			} else if len(entries) > 0 {
-				selection.Partition = options.Name
 			}
 		}
 		manifest, err := repository.FindBackup(in.ctx, source, selection)
@@ -66,14 +70,44 @@ The backup is that of the partition with the same name, or of the only one in LO
 	return cmd
 }
 
+// selectBackedUpPartition returns name if that partition has a backup in source, or "" if at most one other has.
+func (in *invocation) selectBackedUpPartition(source location.Location, name string) (string, error) {
+	if entries, err := repository.ListBackups(in.ctx, source, name); err != nil || len(entries) > 0 {
+		return name, err
+	}
+	entries, err := repository.ListBackups(in.ctx, source, "")
+	entries = slices.CompactFunc(entries, func(a, b repository.Entry) bool { return a.PartitionKey == b.PartitionKey })
+	if err != nil || len(entries) < 2 {
+		return "", err
+	}
+	var names []string
+	_ = repository.VisitManifests(in.ctx, source, entries[:min(len(entries), maxListedPartitionCount)],
+		func(_ repository.Entry, manifest *repository.Manifest, err error) error {
+			if err == nil {
+				names = append(names, strconv.Quote(manifest.Partition))
+			}
+			return nil
+		})
+	if slices.Sort(names); len(names) < len(entries) {
+		names = append(names, fmt.Sprintf("%d more that 'bulkmover backup list' shows", len(entries)-len(names)))
+	}
+	return "", fmt.Errorf("%w; it has backups of %s. To restore one under another name, select it with --partition",
+		repository.Selection{Partition: name}.NewNotFoundError(source), strings.Join(names, ", "))
+}
+
 // addRestoreFlags adds the flags of every command that calls restorePartition. They set all options but the name.
 func addRestoreFlags(cmd *cobra.Command) *backup.RestoreOptions {
 	options := &backup.RestoreOptions{}
-	cmd.Flags().Uint64Var(&options.Group, "group", 0, "the ID of the data group `G` that owns the partition")
+	cmd.Flags().Uint64Var(&options.Group, "group", 0, "the ID of the data group `G` that owns the partition (default: the least loaded healthy one)")
 	cmd.Flags().Var(newSizeValue(&options.MaxBytesPerSecond), "max-rate", "copy at most `RATE`, such as 80MB/s; 0 leaves it to the pacing")
 	cmd.Flags().DurationVar(&options.ResumeTimeout, "resume-timeout", backup.DefaultResumeTimeout,
 		"how long the cluster keeps the copy of an interrupted command")
-	requireFlags(cmd, "group")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("group") && options.Group == 0 {
+			return newUsageError("--group is 0; data groups are numbered from 1")
+		}
+		return nil
+	}
 	return options
 }
 
@@ -103,7 +137,7 @@ func (in *invocation) restorePartition(source location.Location, manifest *repos
 		}
 		printer.update("", formatCopyProgress("copying", progress, firstBytes, startedAt))
 	}
-	creationID, err := cluster.Restore(in.ctx, source, manifest, options)
+	restored, err := cluster.Restore(in.ctx, source, manifest, options)
 	printer.clear()
 	if _, isResumable := errors.AsType[*backup.InterruptedError](err); isResumable {
 		return fmt.Errorf("the creation of partition %q is unfinished, and the same command resumes it within %v: %w",
@@ -113,7 +147,7 @@ func (in *invocation) restorePartition(source location.Location, manifest *repos
 	}
 	summary := repository.GetSummary(manifest)
 	view := restoredPartitionView{
-		Name: options.Name, CreationID: creationID, Group: options.Group, Version: summary.Version, KeyCount: summary.KeyCount,
+		Name: options.Name, CreationID: restored.Id, Group: restored.Group, Version: summary.Version, KeyCount: summary.KeyCount,
 		LogicalBytes: summary.LogicalBytes, Digest: summary.FormatDigest(),
 	}
 	return in.printResult(view, func(table *textTable) {

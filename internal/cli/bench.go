@@ -154,6 +154,7 @@ node. It ignores $` + endpointsVariable + `.`,
 		"also overwrite uniform keys of each moving partition at `RATE`")
 	flags.Float64Var(&config.SourceLoad, "source-load", 0,
 		"scale those rates to `FACTOR` times the most that the source can serve, which each run measures")
+	flags.Float64Var(&config.SourceCapacity, "capacity", 0, "take this many requests/s as that most (default: measured)")
 	flags.Float64Var(&config.SourceCPU, "source-cpu", 0,
 		"scale those rates until the source's leader uses `SHARE` of its cores, such as 0.9")
 	flags.Float64Var(&config.HotReads, "hot-reads", 0,
@@ -195,12 +196,13 @@ node. It ignores $` + endpointsVariable + `.`,
 		if config.Profile == benchmark.ProfileCold && !flags.Changed("hot-reads") {
 			config.HotReads = 10_000
 		}
+		config.NeighborCommand = listNeighborCommand(config.Binary)
 		config.Variants = mapSlice(variants, benchmark.ParseVariant)
 		config.DownNodeIDs = mapSlice(downNodeIDs, func(id uint) uint64 { return uint64(id) })
 		return runMoveBenchmark(cmd, config, outputDirectory, cluster.json)
 	}
 	cmd.AddCommand(newBenchTrafficCommand(), newBenchMergeCommand(), newBenchOverloadCommand(), newBenchReliefCommand(),
-		newBenchSendOverloadCommand())
+		newBenchSendOverloadCommand(), newBenchSendNeighborsCommand(), newBenchBalanceCommand())
 	return cmd
 }
 

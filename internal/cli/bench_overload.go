@@ -64,3 +64,14 @@ func newBenchSendOverloadCommand() *cobra.Command {
 		},
 	}
 }
+
+func listNeighborCommand(binary string) []string { return []string{binary, "bench", "send-neighbors"} }
+
+func newBenchSendNeighborsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "send-neighbors", Short: "The second process of a benchmark with a busy source", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return benchmark.ServeNeighbors(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -17,11 +18,11 @@ const (
 
 func newClusterCommand() *cobra.Command {
 	var d deployment
-	var hosts []string
+	var hosts, spares []string
 	var topologyFile string
 	var groupCount, basePort int
 	initialize := &cobra.Command{
-		Use:   "init DIR --cluster-id NAME (--hosts HOST,... [--groups N] | --topology FILE)",
+		Use:   "init DIR --cluster-id NAME (--hosts HOST,... [--groups N] | --topology FILE) [--spares HOST,...]",
 		Short: "Write the configuration files and certificates of a cluster",
 		Long: `Write these to DIR, without contacting any host:
 
@@ -34,8 +35,12 @@ Each group registers itself once its nodes run. To add groups, repeat the comman
 --groups or more lines at the end of the topology file: existing files are kept, and so are the
 nodes that have joined a group since.
 
-A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with the control group, 0.`,
+A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with the control group, 0.
+
+Write each host as HOST@ZONE to name its failure domain, such as its rack. No group then has its
+majority in one zone. To add spares, repeat the command with a longer --spares.`,
 		Example: `  bulkmover cluster init graph --cluster-id graph --hosts db1,db2,db3 --groups 2
+  bulkmover cluster init graph --cluster-id graph --hosts db1@a,db2@b,db3@c --spares db4@a,db5@b,db6@c
   bulkmover cluster init graph --cluster-id graph --topology topology.txt`,
 		Args: requireArguments("DIR"),
 		RunE: func(cmd *cobra.Command, arguments []string) (err error) {
@@ -58,6 +63,11 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 			default:
 				err = d.topology.spreadGroups(hosts, groupCount)
 			}
+			if err == nil {
+				if err = d.topology.addSpares(spares); err != nil {
+					err = fmt.Errorf("--spares: %w", err)
+				}
+			}
 			if errors.Is(err, errPlacementChanged) {
 				return err
 			} else if err != nil {
@@ -74,7 +84,8 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 	}
 	flags := initialize.Flags()
 	flags.StringVar(&d.clusterID, "cluster-id", "", "the name that every node of the cluster shares")
-	flags.StringSliceVar(&hosts, "hosts", nil, "place groups of three nodes on these hosts in rotation, as `HOST,...`")
+	flags.StringSliceVar(&hosts, "hosts", nil, "place groups of three nodes on these hosts in rotation, as `HOST[@ZONE],...`")
+	flags.StringSliceVar(&spares, "spares", nil, "place a spare on each of these hosts, as `HOST[:PORT][@ZONE],...`")
 	flags.IntVar(&groupCount, "groups", 2, "with --hosts: the number of data groups")
 	flags.StringVar(&topologyFile, "topology", "", "read each group's hosts from `FILE`")
 	flags.IntVar(&basePort, "base-port", 7001,
@@ -93,23 +104,33 @@ A topology file has a line "GROUP HOST[:PORT] ..." for each group, starting with
 }
 
 type plannedNodeView struct {
-	ID         uint64 `json:"id"`
-	Group      uint64 `json:"group"`
-	Host       string `json:"host"`
-	Address    string `json:"address"`
-	ConfigFile string `json:"config_file"`
+	ID uint64 `json:"id"`
+	// Group is nil for a spare.
+	Group      *uint64 `json:"group"`
+	Zone       string  `json:"zone"`
+	Host       string  `json:"host"`
+	Address    string  `json:"address"`
+	ConfigFile string  `json:"config_file"`
 }
 
 func (d *deployment) printSummary(in *invocation) error {
-	views := mapSlice(slices.Concat(d.topology.groups...), func(node plannedNode) plannedNodeView {
-		return plannedNodeView{
-			node.id, node.group, node.host, node.getAddress(), filepath.Join(d.getNodeDirectory(node), nodeConfigFile),
+	views := mapSlice(append(slices.Concat(d.topology.groups...), d.topology.spares...), func(node plannedNode) plannedNodeView {
+		view := plannedNodeView{
+			node.id, &node.group, node.zone, node.host, node.getAddress(), filepath.Join(d.getNodeDirectory(node), nodeConfigFile),
 		}
+		if node.isSpare {
+			view.Group = nil
+		}
+		return view
 	})
 	err := in.printResult(map[string]any{"nodes": views}, func(table *textTable) {
-		table.addRow("NODE", "GROUP", "ADDRESS", "CONFIGURATION")
+		table.addRow("NODE", "GROUP", "ZONE", "ADDRESS", "CONFIGURATION")
 		for _, view := range views {
-			table.addRow(view.ID, view.Group, view.Address, view.ConfigFile)
+			var group any = "spare"
+			if view.Group != nil {
+				group = *view.Group
+			}
+			table.addRow(view.ID, group, cmp.Or(view.Zone, "-"), view.Address, view.ConfigFile)
 		}
 	})
 	fmt.Fprintf(in.stderr, `

@@ -71,6 +71,8 @@ func (n *existingNode) parseMembership() error {
 		n.peers = append(n.peers, plannedNode{id: peer.Id, group: group, host: strings.ToLower(host), port: port})
 		if peer.Id == id {
 			n.plannedNode = n.peers[len(n.peers)-1]
+			n.zone = n.settings["zone"]
+			n.isSpare, _ = strconv.ParseBool(n.settings["spare"]) // The node refuses any other value.
 		}
 	}
 	if n.id == 0 {
@@ -93,8 +95,13 @@ func (nodes existingNodes) findNode(id uint64) (_ plannedNode, path string, isFo
 // higher ID than the others, and its file has the latest membership.
 func (nodes existingNodes) listMembers(group uint64) []plannedNode {
 	for _, node := range slices.Backward(nodes) {
-		if node.group == group {
-			return node.peers
+		if node.group == group && !node.isSpare {
+			return mapSlice(node.peers, func(peer plannedNode) plannedNode {
+				if index := slices.IndexFunc(nodes, func(other existingNode) bool { return other.id == peer.id }); index >= 0 {
+					peer.zone = nodes[index].zone
+				}
+				return peer
+			})
 		}
 	}
 	return nil

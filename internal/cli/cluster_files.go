@@ -27,8 +27,13 @@ func (d *deployment) getNodeDirectory(node plannedNode) string {
 
 func (n plannedNode) getName() string { return fmt.Sprintf("node-%d", n.id) }
 
+// getEndpoints includes the spares, which lead to the control group also once they have replaced all of its nodes.
 func (d *deployment) getEndpoints() string {
-	return strings.Join(mapSlice(d.topology.groups[0], plannedNode.getAddress), ",")
+	return formatAddresses(slices.Concat(d.topology.groups[0], d.topology.spares))
+}
+
+func formatAddresses(nodes []plannedNode) string {
+	return strings.Join(mapSlice(nodes, plannedNode.getAddress), ",")
 }
 
 // getListenHost selects every interface, since a host's name may resolve to another address on the host itself.
@@ -45,17 +50,26 @@ func (d *deployment) formatConfig(node plannedNode, group []plannedNode) string 
 	if d.insecure {
 		transportSecurity = "certs =\ninsecure = true"
 	}
+	placement, control := fmt.Sprintf("group = %d", node.group), d.getEndpoints()
+	if node.isSpare {
+		placement = "spare = true"
+	} else if node.group == 0 {
+		control = formatAddresses(group) // A new control group waits for every address in its control.
+	}
+	if node.zone != "" {
+		placement += "\nzone = " + node.zone
+	}
 	return fmt.Sprintf(`# The keys are the flags of "bulkmover node". A relative path starts at this file's directory.
 cluster-id = "%s"
 id = %d
-group = %d
+%s
 peers = %s
 control = %s
 listen = %s
 http-listen = %s
 data-directory = "%s"
 %s
-`, d.clusterID, node.id, node.group, strings.Join(peers, ","), d.getEndpoints(),
+`, d.clusterID, node.id, placement, strings.Join(peers, ","), control,
 		net.JoinHostPort(node.getListenHost(), strconv.Itoa(node.port)),
 		net.JoinHostPort(node.getListenHost(), strconv.Itoa(node.port+httpPortOffset)),
 		filepath.Join(d.dataDirectory, node.getName()), transportSecurity)
@@ -64,7 +78,7 @@ data-directory = "%s"
 // listNewConfigs returns the content of each missing node.conf.
 func (d *deployment) listNewConfigs() map[plannedNode]string {
 	configs := map[plannedNode]string{}
-	for _, group := range d.topology.groups {
+	for _, group := range slices.AppendSeq(slices.Clone(d.topology.groups), slices.Chunk(d.topology.spares, 1)) {
 		for _, node := range group {
 			if !d.topology.existing.hasFile(node.id) {
 				configs[node] = d.formatConfig(node, group)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
@@ -28,9 +29,10 @@ func newDevCommand() *cobra.Command {
 Once the cluster is ready, DIR/cluster.json lists its endpoints and each node's PID, addresses and
 command. Node logs are DIR/node-ID.log. A node that exits is left down.
 
-An existing DIR keeps its data, groups and ports; a higher --groups adds groups to it.
+An existing DIR keeps its data, groups and ports; a higher --groups or --spares adds to it.
 Arguments after -- are passed to every node.`,
 		Example: `  bulkmover dev --groups 2 --dir /tmp/cluster
+  bulkmover dev --groups 2 --dir /tmp/cluster --spares 1 -- --replace-after 10s
   bulkmover dev --groups 3 --dir /tmp/slow --base-port 9000 --profile slow -- --cache-size 64MiB`,
 		Args: acceptNodeArguments,
 		RunE: func(cmd *cobra.Command, arguments []string) error {
@@ -46,6 +48,8 @@ Arguments after -- are passed to every node.`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&config.GroupCount, "groups", 2, "the number of data groups, of three nodes each")
+	flags.IntVar(&config.SpareCount, "spares", 0, "the number of spares, each of which can replace one dead node")
+	flags.BoolVar(&config.HasZones, "zones", false, "put each new group's nodes, and the new spares in rotation, in the zones a, b and c")
 	flags.StringVar(&config.Directory, "dir", "", "the directory for data, logs and cluster.json (required)")
 	flags.IntVar(&config.BasePort, "base-port", defaultBasePort,
 		"group G listens on `P`+10G+1 to P+10G+3 and serves HTTP 5 ports higher; 0 selects free ports")
@@ -99,8 +103,12 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tGROUP\tPID\tADDRESS\tHTTP")
 	for _, node := range cluster.GetNodes() {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s://%s\n",
-			node.ID, node.Group, node.PID, node.Address, scheme, node.HTTPAddress)
+		group := fmt.Sprint(node.Group)
+		if node.Group == clusterpb.NoGroup {
+			group = "spare"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s://%s\n",
+			node.ID, group, node.PID, node.Address, scheme, node.HTTPAddress)
 	}
 	_ = table.Flush()
 	fmt.Fprintf(output, "\nexport %s=%s\n", endpointsVariable, strings.Join(cluster.GetEndpoints(), ","))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,14 +34,15 @@ From then on, drains and rebalancing plans move nothing into the group, until 'g
 		if err != nil {
 			return err
 		}
-		plan, err := in.planDrain(id, planning, isDryRun)
+		planDrain := func() (*rebalance.Plan, error) { return in.planDrain(id, planning, isDryRun) }
+		plan, err := planDrain()
 		if err != nil {
 			return err
 		}
 		if isDryRun {
 			return in.printPlan(plan)
 		}
-		if err := in.applyPlan(plan, options, flags.isDetached); err != nil || flags.isDetached ||
+		if err := in.applyPlan(plan, planDrain, options, flags.isDetached); err != nil || flags.isDetached ||
 			options.HoldCutover || in.ctx.Err() != nil {
 			return err
 		}
@@ -82,6 +84,24 @@ func (in *invocation) planDrain(id uint64, planning planFlags, isDryRun bool) (p
 		return nil, err
 	}
 	return cluster.PlanDrain(id)
+}
+
+// checkDataGroup returns an error unless cluster lists the data group with id.
+func (in *invocation) checkDataGroup(cluster *bulkmoverpb.ClusterStatus, id uint64) error {
+	isListed := func(cluster *bulkmoverpb.ClusterStatus) bool {
+		return slices.ContainsFunc(cluster.Groups[1:], func(group *bulkmoverpb.GroupStatus) bool { return group.Id == id })
+	}
+	if isListed(cluster) {
+		return nil
+	}
+	// Unlike the status, a list waits while the control group's records can be lost, or are new.
+	if _, err := in.client.Admin().ListPartitions(in.ctx, &bulkmoverpb.ListPartitionsRequest{AllowUnavailable: true}); err != nil {
+		return err
+	}
+	if cluster, err := in.client.Admin().GetStatus(in.ctx, &bulkmoverpb.GetStatusRequest{}); err != nil || isListed(cluster) {
+		return err
+	}
+	return fmt.Errorf("data group %d does not exist", id)
 }
 
 func newGroupUndrainCommand() *cobra.Command {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -78,11 +80,14 @@ func addExportAdvice(err error) error {
 func exportRecords(ctx context.Context, records iter.Seq2[*bulkmoverpb.Record, error], output io.Writer) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	encodedBlocks := make(chan chan []byte, maxExportBlocks)
+	buffers := sync.Pool{New: func() any { return new([]byte) }}
 	tasks.Go(func() error {
 		for encoded := range encodedBlocks {
-			if _, err := output.Write(<-encoded); err != nil {
+			lines := <-encoded
+			if _, err := output.Write(lines); err != nil {
 				return fmt.Errorf("write the export: %w", err)
 			}
+			buffers.Put(&lines)
 		}
 		return nil
 	})
@@ -96,7 +101,7 @@ func exportRecords(ctx context.Context, records iter.Seq2[*bulkmoverpb.Record, e
 				return context.Cause(ctx)
 			}
 			go func() {
-				lines := make([]byte, 0, blockBytes*4/3+48*len(block))
+				lines := slices.Grow((*buffers.Get().(*[]byte))[:0], blockBytes*4/3+48*len(block))
 				for _, record := range block {
 					lines = recordfile.AppendRecordLine(lines, record.Key, record.Value)
 				}

@@ -20,12 +20,12 @@ func newFaultTestCommand() *cobra.Command {
 	var config faulttest.Config
 	cmd := &cobra.Command{
 		Use:   "fault-test [flags] [-- NODE_FLAGS...]",
-		Short: "Move and split partitions under load and random faults in a temporary cluster, and check every answer",
-		Long: `Start 12 nodes on free loopback ports, and split and move partitions between three groups while clients read
+		Short: "Move, split and merge partitions under load and random faults in a temporary cluster, and check every answer",
+		Long: `Start 12 nodes on free loopback ports, and split, merge and move partitions between three groups while clients read
 and write them. Meanwhile nodes are killed, paused, cut off and replaced, and their disks are slowed, filled,
 wiped, rolled back and corrupted. Nodes and whole groups also start as after a reboot, on earlier copies
-of their directories, and without their volumes. The run ends once the moves have completed and every kind
-of fault has fired, or at the first violation.
+of their directories, and without their volumes. The control group is lost and rebuilt. The run ends once
+the moves have completed and every kind of fault has fired, or at the first violation.
 
 After a failure the directory keeps events.log, history.json, and each node's log, goroutines and data.`,
 		Example: `  bulkmover fault-test --moves 200 --seed 7
@@ -35,6 +35,8 @@ After a failure the directory keeps events.log, history.json, and each node's lo
 			switch {
 			case config.MoveCount < 1:
 				return newUsageError("--moves is %d; it must be at least 1", config.MoveCount)
+			case config.RangeOperationCount < 0:
+				return newUsageError("--range-operations is %d; it must not be negative", config.RangeOperationCount)
 			case config.ConcurrentFaults < 1 || config.ConcurrentFaults > maxConcurrentFaults:
 				return newUsageError("--concurrent-faults is %d; it must be 1 to %d",
 					config.ConcurrentFaults, maxConcurrentFaults)
@@ -45,6 +47,8 @@ After a failure the directory keeps events.log, history.json, and each node's lo
 	}
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 0, "the seed of the load and the faults (default: random)")
 	cmd.Flags().IntVar(&config.MoveCount, "moves", 50, "the number of moves that must complete")
+	cmd.Flags().IntVar(&config.RangeOperationCount, "range-operations", 0,
+		"instead, split, move and merge one partition of 150 MB this often under kills, pauses and power losses, and check its disk use")
 	cmd.Flags().IntVar(&config.ConcurrentFaults, "concurrent-faults", 5, "the most faults at a time")
 	cmd.Flags().StringVar(&config.Directory, "dir", "",
 		"an empty directory, which is kept (default: a temporary one, kept only after a failure)")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
+	"github.com/porchester-graph/bulkmover/internal/recordfile"
 )
 
 // The limit of batches in flight starts at 1. It rises by one with each batch that takes less than slowWriteDuration,
@@ -28,21 +29,28 @@ type importView struct {
 }
 
 func newImportCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{
+	var format recordFormatFlags
+	return format.addFlags(newClientCommand(&cobra.Command{
 		Use:   "import PARTITION FILE",
-		Short: "Write the records of a JSON Lines file to a partition",
-		Long: `Write the records of a JSON Lines file, or of standard input if FILE is -, to a partition.
+		Short: "Write the records of a file to a partition that exists",
+		Long: `Write the records of a file to a partition that exists.
 
-Each line has "key" or "key_base64", and "value" or "value_base64". The last of duplicate keys wins.
+` + recordFormatHelp + `
+
 An import is not atomic: it stops at the first invalid line, with every record before it imported.`,
 		Example: `  bulkmover import users users.jsonl
+  bulkmover import users users.csv.gz --key-column id --value-column email
   echo '{"key": "alice", "value": "30"}' | bulkmover import users -`,
 		Args: requireArguments("PARTITION", "FILE"),
-	}, runImport)
+	}, func(in *invocation) error { return runImport(in, format) }))
 }
 
-func runImport(in *invocation) error {
+func runImport(in *invocation, format recordFormatFlags) error {
 	partition := in.arguments[0]
+	layout, err := format.getLayout(in.arguments[1], recordfile.JSONLines)
+	if err != nil {
+		return err
+	}
 	input, err := in.openInput(in.arguments[1])
 	if err != nil {
 		return err
@@ -65,7 +73,7 @@ func runImport(in *invocation) error {
 			progress.update("", "Imported "+describeThroughput(recordCount, logicalBytes, time.Since(startedAt)))
 		},
 	}
-	err = pipeline.run(in.ctx, input)
+	err = pipeline.run(in.ctx, input, layout)
 	progress.clear()
 	if err == nil {
 		err = checkSamePartition()
@@ -121,12 +129,12 @@ type importWrite struct {
 	duration time.Duration
 }
 
-func (m *importer) run(ctx context.Context, input io.Reader) error {
+func (m *importer) run(ctx context.Context, input io.Reader, layout recordfile.Layout) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m.budget = semaphore.NewWeighted(importBudgetBytes)
 	m.pendingKeys = make(map[uint64]*importWrite)
-	inputError, writeError := m.writeBatches(ctx, readBatches(ctx, input, m.budget))
+	inputError, writeError := m.writeBatches(ctx, readBatches(ctx, input, layout, m.budget))
 	for len(m.writes) > 0 && writeError == nil {
 		writeError = m.finishOldestWrite()
 	}
@@ -136,8 +144,7 @@ func (m *importer) run(ctx context.Context, input io.Reader) error {
 			m.lineCount+1, writeError, formatRecordCount(m.recordCount))
 	}
 	if inputError != nil {
-		return fmt.Errorf("line %d: %w; %s imported before it",
-			m.lineCount+1, inputError, formatRecordCount(m.recordCount))
+		return fmt.Errorf("%w; %s imported before it", inputError, formatRecordCount(m.recordCount))
 	}
 	return nil
 }
@@ -212,7 +219,7 @@ func (m *importer) finishOldestWrite() error {
 		delete(m.pendingKeys, hash)
 	}
 	m.budget.Release(write.batch.budgetBytes)
-	m.lineCount += write.batch.lineCount
+	m.lineCount = write.batch.lastLine
 	m.recordCount += uint64(len(write.batch.mutations))
 	m.logicalBytes += write.batch.logicalBytes
 	m.onProgress(m.recordCount, m.logicalBytes)

@@ -30,7 +30,7 @@ func (d *batchDivider) writeBatch(ctx context.Context, mutations []*bulkmoverpb.
 		if d.hasResponse.Load() {
 			maxBytes = d.writer.GetSuggestedBatchBytes()
 		}
-		count := countMutationsWithin(mutations, maxBytes)
+		count := min(countMutationsWithin(mutations, maxBytes), bulkmoverpb.MaxBatchKeys)
 		if err := d.writer.BatchByRange(ctx, mutations[:count]); err != nil {
 			return err
 		}

@@ -1,12 +1,12 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,31 +17,41 @@ import (
 // importBudgetBytes bounds the input between decoding and acknowledgement. A larger block takes the whole budget.
 const importBudgetBytes = 16 << 20
 
+// minLineBudgetBytes is the shortest JSON Lines record. A shorter row of a CSV file needs as much memory once it is decoded.
+const minLineBudgetBytes = 23
+
 var keyHashSeed = maphash.MakeSeed()
 
 // importBatch is the records of consecutive input lines.
 type importBatch struct {
 	budgetBytes int64
+	// lastLine is the number of the last line that ends in the batch.
+	lastLine int
 	// decoded is closed once the fields below are final.
 	decoded      chan struct{}
 	mutations    []*bulkmoverpb.Mutation
 	keyHashes    []uint64
 	logicalBytes uint64
-	// lineCount is the number of lines decoded. If inputError is set, it concerns the next line.
-	lineCount  int
+	// inputError names its line, which follows the records.
 	inputError error
 }
 
 // readBatches splits input into batches, which are decoded in parallel. The receiver gets them in
 // order, and releases the budgetBytes of each. The channel is closed at the end of input or ctx.
-func readBatches(ctx context.Context, input io.Reader, budget *semaphore.Weighted) <-chan *importBatch {
+func readBatches(ctx context.Context, input io.Reader, layout recordfile.Layout, budget *semaphore.Weighted) <-chan *importBatch {
 	batches := make(chan *importBatch, importBudgetBytes/recordfile.BlockBytes)
 	go func() {
 		defer close(batches)
-		reader := bufio.NewReaderSize(input, 16<<10)
+		reader, err := recordfile.NewReader(input, layout)
 		for {
-			block, err := recordfile.ReadLines(reader)
-			batch := &importBatch{budgetBytes: min(int64(len(block)), importBudgetBytes), decoded: make(chan struct{})}
+			var block recordfile.Block
+			if err == nil {
+				block, err = reader.ReadBlock(nil)
+			}
+			batch := &importBatch{
+				budgetBytes: int64(min(max(block.GetSize(), block.GetLineCount()*minLineBudgetBytes), importBudgetBytes)),
+				lastLine:    block.GetFirstLine() + block.GetLineCount() - 1, decoded: make(chan struct{}),
+			}
 			if !errors.Is(err, io.EOF) {
 				batch.inputError = err
 			}
@@ -63,20 +73,15 @@ func readBatches(ctx context.Context, input io.Reader, budget *semaphore.Weighte
 }
 
 // decode fills in the batch from block, up to its first invalid line.
-func (b *importBatch) decode(block []byte) {
+func (b *importBatch) decode(block recordfile.Block) {
 	defer close(b.decoded)
-	decoder := recordfile.NewLineDecoder(min(len(block), bulkmoverpb.MaxBatchBytes))
-	for line := range bytes.Lines(block) {
-		mutation, err := decoder.DecodeLine(bytes.TrimRight(line, "\r\n"))
-		if err != nil {
-			b.inputError = err
-			return
-		}
-		b.lineCount++
-		if mutation != nil {
-			b.mutations = append(b.mutations, mutation)
-			b.keyHashes = append(b.keyHashes, maphash.Bytes(keyHashSeed, mutation.Key))
-			b.logicalBytes += uint64(len(mutation.Key) + len(mutation.Value))
-		}
-	}
+	content := make([]byte, 0, min(block.GetSize(), bulkmoverpb.MaxBatchBytes))
+	err := block.VisitRecords(func(key, value []byte) error {
+		content = append(append(content, key...), value...)
+		record := slices.Clip(content[len(content)-len(key)-len(value):])
+		b.mutations = append(b.mutations, &bulkmoverpb.Mutation{Key: slices.Clip(record[:len(key)]), Value: record[len(key):]})
+		b.keyHashes = append(b.keyHashes, maphash.Bytes(keyHashSeed, key))
+		return nil
+	})
+	b.logicalBytes, b.inputError = uint64(len(content)), cmp.Or(err, b.inputError)
 }

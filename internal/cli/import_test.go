@@ -19,6 +19,8 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/recordfile"
 )
 
+var jsonLinesLayout = recordfile.Layout{Format: recordfile.JSONLines}
+
 // importIntoMap imports input through a writer that delays earlier batches more than later ones.
 func importIntoMap(t *testing.T, input io.Reader) (map[string]string, error) {
 	var mutex sync.Mutex
@@ -36,7 +38,7 @@ func importIntoMap(t *testing.T, input io.Reader) (map[string]string, error) {
 			return bulkmoverpb.ValidateMutations(mutations)
 		},
 	}
-	return records, pipeline.run(t.Context(), input)
+	return records, pipeline.run(t.Context(), input, jsonLinesLayout)
 }
 
 // generateRecordLines returns recordCount lines with distinct keys, in key order.
@@ -104,7 +106,10 @@ func TestImportStopsAtInvalidLine(t *testing.T) {
 // endlessLine is a reader that never produces a newline.
 type endlessLine struct{}
 
-func (endlessLine) Read(buffer []byte) (int, error) { return len(buffer), nil }
+func (endlessLine) Read(buffer []byte) (int, error) {
+	clear(buffer)
+	return len(buffer), nil
+}
 
 func TestImportRejectsOversizedInput(t *testing.T) {
 	prefix := generateRecordLines(2, 1)
@@ -142,9 +147,31 @@ func TestImportReportsAcknowledgedPrefixAfterWriteFailure(t *testing.T) {
 			return nil
 		},
 	}
-	err := pipeline.run(t.Context(), strings.NewReader(generateRecordLines(3000, 1000)))
+	err := pipeline.run(t.Context(), strings.NewReader(generateRecordLines(3000, 1000)), jsonLinesLayout)
 	count := firstBatchSize.Load()
 	requireErrorText(t, err, fmt.Sprintf("line %d: mock write failure; %d records imported", count+1, count))
+}
+
+// validatingWriter counts the mutations of valid batches, and suggests no batch size.
+type validatingWriter struct{ mutationCount atomic.Int64 }
+
+func (w *validatingWriter) GetSuggestedBatchBytes() int { return 0 }
+
+func (w *validatingWriter) BatchByRange(_ context.Context, mutations []*bulkmoverpb.Mutation) error {
+	w.mutationCount.Add(int64(len(mutations)))
+	return bulkmoverpb.ValidateMutations(mutations)
+}
+
+func TestImportOfTheShortestRowsKeepsTheLimitsOfABatch(t *testing.T) {
+	const rowCount = 2 * bulkmoverpb.MaxBatchKeys
+	writer := &validatingWriter{}
+	pipeline := &importer{onProgress: func(uint64, uint64) {}, writeBatch: (&batchDivider{writer: writer}).writeBatch}
+	input := "key,value\n" + strings.Repeat("a,\n", rowCount) + "b\n"
+	err := pipeline.run(t.Context(), strings.NewReader(input), recordfile.Layout{Format: recordfile.CSV})
+	requireErrorText(t, err, fmt.Sprintf("line %d: the row ends", rowCount+2), fmt.Sprintf("%d records imported", rowCount))
+	if actual := writer.mutationCount.Load(); actual != rowCount {
+		t.Errorf("%d mutations were written; expected %d", actual, rowCount)
+	}
 }
 
 func TestExportKeepsOrderAndReportsFailure(t *testing.T) {
@@ -177,7 +204,7 @@ func BenchmarkImportPipeline(b *testing.B) {
 			onProgress: func(uint64, uint64) {},
 			writeBatch: func(context.Context, []*bulkmoverpb.Mutation) error { return nil },
 		}
-		if err := pipeline.run(b.Context(), strings.NewReader(input)); err != nil {
+		if err := pipeline.run(b.Context(), strings.NewReader(input), jsonLinesLayout); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -32,7 +32,7 @@ func TestImportAdaptsItsBatchesInFlightToTheLink(t *testing.T) {
 					return ctx.Err()
 				},
 			}
-			err := pipeline.run(t.Context(), strings.NewReader(generateRecordLines(24_000, 1000)))
+			err := pipeline.run(t.Context(), strings.NewReader(generateRecordLines(24_000, 1000)), jsonLinesLayout)
 			if err != nil || wasWindowFull.Load() != isFullWindowExpected {
 				t.Errorf("with %v per batch, the import returned %v, and reached %d batches in flight: %t",
 					uploadDuration, err, maxImportWrites, wasWindowFull.Load())

@@ -26,7 +26,7 @@ const maxLoadMemoryBytes = 1 << 40
 
 type loadFlags struct {
 	restore            *backup.RestoreOptions
-	format             string
+	format             recordFormatFlags
 	atomicPrefix       atomicPrefixValue
 	temporaryDirectory string
 	memoryBytes        uint64
@@ -35,15 +35,14 @@ type loadFlags struct {
 func newLoadCommand() *cobra.Command {
 	flags := &loadFlags{memoryBytes: loader.DefaultMemoryBytes}
 	cmd := newClientCommand(&cobra.Command{
-		Use:   "load PARTITION FILE... --group G",
+		Use:   "load PARTITION FILE... [--group G]",
 		Short: "Create a partition from files of records, in any order",
 		Long: `Sort the records of the files, and create PARTITION from them. It does not exist until it is complete.
 
-A file is JSON Lines, CSV or TSV, and can be gzipped; - is standard input. Each record, or the header of a CSV or TSV
-file, has "key" or "key_base64", and "value" or "value_base64". The last record of a key wins.
+` + recordFormatHelp + `
 
 The sort needs temporary space of up to twice the size of the keys and values.`,
-		Example: "  bulkmover load users users.csv --group 1\n" +
+		Example: "  bulkmover load users users.csv --key-column id --value-column email\n" +
 			"  bulkmover load follows edges-*.tsv.gz --group 2 --atomic-prefix until:/",
 		Args: func(cmd *cobra.Command, arguments []string) error {
 			return requireArguments("PARTITION", "FILE")(cmd, arguments[:min(len(arguments), 2)])
@@ -51,7 +50,7 @@ The sort needs temporary space of up to twice the size of the keys and values.`,
 	}, flags.runLoad)
 	flags.restore = addRestoreFlags(cmd)
 	flags.atomicPrefix.addFlag(cmd)
-	cmd.Flags().StringVar(&flags.format, "format", "", "the `FORMAT` of every file: jsonl, csv or tsv (default: by its extension)")
+	flags.format.addFlags(cmd)
 	cmd.Flags().StringVar(&flags.temporaryDirectory, "temporary-directory", durablefs.GetDefaultTemporaryDirectory(),
 		"keep the sorted records in `DIRECTORY`")
 	cmd.Flags().Var(newSizeValue(&flags.memoryBytes), "memory", "use at most `SIZE` of memory; each 64 MiB lets one more core sort")
@@ -81,7 +80,18 @@ func (f *loadFlags) runLoad(in *invocation) error {
 	if err != nil {
 		return fmt.Errorf("nothing was loaded: %w", err)
 	}
+	if repository.GetSummary(manifest).KeyCount == 0 {
+		return fmt.Errorf("nothing was loaded: %s has no records; check the command that wrote it, "+
+			"or use 'bulkmover partition create' for an empty partition", describeInput(files))
+	}
 	return in.restorePartition(sorted, manifest, *f.restore)
+}
+
+func describeInput(files []loader.File) string {
+	if len(files) == 1 {
+		return files[0].Name
+	}
+	return fmt.Sprintf("the input of %d files", len(files))
 }
 
 // listFiles also returns the files' size, or 0 if one is not a regular file.
@@ -89,11 +99,12 @@ func (f *loadFlags) listFiles(in *invocation) (files []loader.File, totalBytes i
 	paths, isSizeKnown := in.arguments[1:], true
 	for index, path := range paths {
 		file := loader.File{Name: fmt.Sprintf("file %q", path), Open: func() (io.ReadCloser, error) { return os.Open(path) }}
+		var defaultFormat recordfile.Format
 		if path == "-" {
 			if slices.Contains(paths[:index], path) {
 				return nil, 0, newUsageError("standard input is named twice")
 			}
-			file.Name, file.IsPipe = "standard input", true
+			file.Name, file.IsPipe, defaultFormat = "standard input", true, recordfile.JSONLines
 			file.Open = func() (io.ReadCloser, error) { return io.NopCloser(in.stdin), nil }
 		} else if info, err := os.Stat(path); err != nil {
 			return nil, 0, err
@@ -105,14 +116,8 @@ func (f *loadFlags) listFiles(in *invocation) (files []loader.File, totalBytes i
 		if file.IsPipe {
 			file.Open, isSizeKnown = newCancelableOpen(in.ctx, file.Open), false
 		}
-		if f.format != "" {
-			if file.Format, err = recordfile.ParseFormat(f.format); err != nil {
-				return nil, 0, usageError{err}
-			}
-		} else if path == "-" {
-			file.Format = recordfile.JSONLines
-		} else if file.Format, err = recordfile.GetPathFormat(path); err != nil {
-			return nil, 0, newUsageError("the extension of %q is not .jsonl, .csv or .tsv; give its --format", path)
+		if file.Layout, err = f.format.getLayout(path, defaultFormat); err != nil {
+			return nil, 0, err
 		}
 		files = append(files, file)
 	}
@@ -152,8 +157,14 @@ func (in *invocation) checkLoadTarget(options backup.RestoreOptions) error {
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(cluster.Groups[1:], func(group *bulkmoverpb.GroupStatus) bool { return group.Id == options.Group }) {
-		return fmt.Errorf("data group %d does not exist", options.Group)
+	if options.Group != 0 {
+		if err := in.checkDataGroup(cluster, options.Group); err != nil {
+			return err
+		}
+	}
+	// A new cluster would delay its denial of the name by seconds, because its empty directory could have been lost.
+	if !slices.ContainsFunc(cluster.Groups, func(group *bulkmoverpb.GroupStatus) bool { return group.PartitionCount > 0 }) {
+		return nil
 	}
 	_, err = in.client.Admin().GetPartition(in.ctx, &bulkmoverpb.PartitionRequest{Name: options.Name})
 	if err == nil {

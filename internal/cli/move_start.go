@@ -86,7 +86,7 @@ Without --range, a split partition gets one move for each range that is in anoth
 	}, func(in *invocation) error {
 		request := &bulkmoverpb.StartMoveRequest{Partition: in.arguments[0], DestinationGroup: destination}
 		if cmd.Flags().Changed("range") {
-			key, err := encoding.decode("--range", rangeKey)
+			key, err := encoding.decodeRangeKey("--range", rangeKey)
 			if err != nil {
 				return err
 			}
@@ -144,20 +144,28 @@ func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMov
 
 // moveAllRanges runs request for each range of a split partition that is not at its destination.
 func (f *moveStartFlags) moveAllRanges(in *invocation, request *bulkmoverpb.StartMoveRequest) error {
-	partition, err := in.client.Admin().GetPartition(in.ctx, &bulkmoverpb.PartitionRequest{Name: request.Partition})
+	planID := cmp.Or(request.RequestId, rand.Text())
+	planMoves := func() (*rebalance.Plan, error) {
+		partition, err := in.client.Admin().GetPartition(in.ctx, &bulkmoverpb.PartitionRequest{Name: request.Partition})
+		if err != nil {
+			return nil, err
+		}
+		plan := &rebalance.Plan{ID: planID}
+		for _, part := range messagepb.FlattenRanges(partition) {
+			if part.Group != request.DestinationGroup {
+				plan.Moves = append(plan.Moves, rebalance.NewMove(part, part.Group, request.DestinationGroup))
+			}
+		}
+		return plan, nil
+	}
+	plan, err := planMoves()
 	if err != nil {
 		return err
-	}
-	plan := &rebalance.Plan{ID: cmp.Or(request.RequestId, rand.Text())}
-	for _, part := range partition.Ranges {
-		if part.Group != request.DestinationGroup {
-			plan.Moves = append(plan.Moves, rebalance.NewMove(part, part.Group, request.DestinationGroup))
-		}
 	}
 	if len(plan.Moves) == 0 && request.RequestId == "" {
 		return fmt.Errorf("group %d already owns every range of partition %q", request.DestinationGroup, request.Partition)
 	}
-	return in.applyPlan(plan, request.Options, f.isDetached)
+	return in.applyPlan(plan, planMoves, request.Options, f.isDetached)
 }
 
 func describeMoveStart(move *bulkmoverpb.Move) string {

@@ -53,6 +53,9 @@ type moveView struct {
 	RequiredDiskBytes  uint64 `json:"required_disk_bytes"`
 	AvailableDiskBytes uint64 `json:"available_disk_bytes"`
 
+	// BalancerReason is absent if an operator has started the move.
+	BalancerReason string `json:"balancer_reason,omitempty"`
+
 	// Range is absent unless the partition is split.
 	Range *boundsView `json:"range,omitempty"`
 
@@ -91,6 +94,7 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 		Paused: options.GetPaused(), PauseAllowanceMs: progress.GetPauseAllowanceMs(), MaxRate: options.GetMaxRate(),
 		Cutover: cutoverAutomatic, KeepSourceMs: options.GetKeepSourceMs(),
 		SourceRetained: progress.GetSourceRetained(),
+		BalancerReason: move.BalancerReason,
 		ReversesMoveID: move.ReversesMoveId, LeftBehindNodeIDs: append([]uint64{}, progress.GetLeftBehindNodeIds()...),
 		CreatedUnixMs: move.CreatedUnixMs, StartedUnixMs: move.StartedUnixMs, EndedUnixMs: move.EndedUnixMs,
 		RequiredDiskBytes: move.RequiredDiskBytes, AvailableDiskBytes: move.AvailableDiskBytes,
@@ -160,6 +164,9 @@ func (in *invocation) printMove(move *bulkmoverpb.Move, err error) error {
 		table.addRow("Groups:", fmt.Sprintf("%d -> %d", view.SourceGroup, view.DestinationGroup))
 		if view.ReversesMoveID != 0 {
 			table.addRow("Reverses move:", view.ReversesMoveID)
+		}
+		if view.BalancerReason != "" {
+			table.addRow("Started by:", "the balancer, because "+view.BalancerReason)
 		}
 		table.addRow("State:", view.State)
 		table.addRow("Copied:", view.formatCopied(view.CopiedBytes))

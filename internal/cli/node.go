@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"strings"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/base/logbuffer"
 	"github.com/porchester-graph/bulkmover/internal/server/node"
+	"github.com/porchester-graph/bulkmover/internal/server/replacement"
 	"github.com/porchester-graph/bulkmover/internal/server/scrub"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
@@ -36,7 +39,10 @@ func newNodeCommand() *cobra.Command {
 		Long: `Run one replica of one group until SIGINT or SIGTERM, which hand over its leadership first.
 
 A new group forms and registers itself once all of its --peers are up. A node with an empty or old
-disk needs the same command line and no other step: it catches up before it votes or answers.`,
+disk needs the same command line and no other step: it catches up before it votes or answers.
+
+A --spare has no group, and lists only itself in --peers, which defaults to a --listen that names a host.
+It waits until it replaces a dead node, and keeps its command line afterwards.`,
 		Example: `  bulkmover node --config /etc/bulkmover/node-4/node.conf
   bulkmover node --cluster-id graph --id 4 --group 1 --data-directory /var/lib/bulkmover \
     --peers 4=127.0.0.1:7011,5=127.0.0.1:7012,6=127.0.0.1:7013 --control 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003`,
@@ -53,6 +59,11 @@ disk needs the same command line and no other step: it catches up before it vote
 			}
 			if config.Peers, err = parsePeers(peers); err != nil {
 				return err
+			}
+			if config.IsSpare && len(config.Peers) == 0 && config.ListenAddress != "" {
+				if host, _, _ := net.SplitHostPort(config.ListenAddress); host != "" && !net.ParseIP(host).IsUnspecified() {
+					config.Peers = []*bulkmoverpb.NodeAddress{{Id: config.ID, Address: config.ListenAddress}}
+				}
 			}
 			for _, peer := range config.Peers {
 				if peer.Id == config.ID && config.ListenAddress == "" {
@@ -78,6 +89,8 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.StringVar(&config.ClusterID, "cluster-id", "", "the name that every node of the cluster shares")
 	flags.Uint64Var(&config.ID, "id", 0, "the node's ID, unique in the cluster")
 	flags.Uint64Var(&config.Group, "group", 0, "the node's group; 0 is the control group")
+	flags.StringVar(&config.Zone, "zone", "", "the node's failure domain, such as its rack")
+	flags.BoolVar(&config.IsSpare, "spare", false, "wait without a group until a dead node needs a replacement")
 	flags.StringSliceVar(&peers, "peers", nil, "the group's nodes, this one included, as `ID=HOST:PORT,...`")
 	flags.StringSliceVar(&config.ControlAddresses, "control", nil, "the control group's nodes, as `HOST:PORT,...`")
 	flags.StringVar(&config.DataDirectory, "data-directory", "",
@@ -101,6 +114,10 @@ disk needs the same command line and no other step: it catches up before it vote
 	flags.IntVar(&config.MaxMovesPerGroup, "max-moves-per-group", 2,
 		"control nodes: the moves that run at once out of, and into, one group")
 	flags.IntVar(&config.MaxMoves, "max-moves", 128, "control nodes: the moves that run at once in the cluster")
+	flags.DurationVar(&config.Replacement.ReplaceAfter, "replace-after", replacement.DefaultReplaceAfter,
+		"control nodes: the outage after which a spare replaces a node")
+	flags.IntVar(&config.Replacement.MaxRunningCount, "max-replacements", replacement.DefaultMaxRunningCount,
+		"control nodes: no spare starts while this many replacements run")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the lowest `LEVEL` to log: debug, info, warn or error")
 	flags.Var(newSizeValue(&config.ChangeIndexBytes), "change-index-size",
 		"the limit on the list of written keys that a partition keeps for a move or its reversal "+
@@ -132,7 +149,7 @@ func runNode(ctx context.Context, config node.Config, faults faultinject.Config)
 	defer injector.Close()
 	config.FS = injector.WrapFS(durablefs.NewSystemFS())
 	config.Dial, config.WrapListener = injector.Dial, injector.WrapListener
-	config.IsStealTimeHidden = injector.IsStealTimeHidden
+	config.IsStealTimeHidden, config.OnSpareJoin = injector.IsStealTimeHidden, injector.SetGroup
 	config.IsNewCluster = os.Getenv(localcluster.NewClusterVariable) != ""
 	return node.Run(ctx, config)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/salvage"
@@ -112,13 +113,13 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 	if requested.IsSuperseded {
 		fmt.Fprintln(in.stderr, "A repair was replacing this copy. It can be old, or hold writes that the group has discarded.")
 	}
-	output, hasOutput := &exportOutput{output: in.stdout}, false
+	output := &exportOutput{output: in.stdout}
+	var state *clusterpb.StoreState
 	err := directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
-		hasOutput = true
-		if state := view.GetState(); state.IsDisputed || state.HasWrongRecords {
+		if state = view.GetState(); state.IsDisputed || state.HasWrongRecords {
 			fmt.Fprintln(in.stderr, "The node had found that this copy differs from its digest or from another replica.")
 		}
-		if bounds := view.GetState().Bounds; bounds != nil {
+		if bounds := state.Bounds; bounds != nil {
 			fmt.Fprintf(in.stderr, "This is only the range %s of partition %q. Export each of the others by its own name.\n",
 				bounds.Format(), messagepb.GetPartitionName(name))
 		}
@@ -133,15 +134,15 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 				}
 			})
 		}, output)
-		err = cmp.Or(err, scanErr)
-		if state := view.GetState(); err == nil {
-			fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n",
-				formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())
-		}
-		return err
+		return cmp.Or(err, scanErr)
 	})
-	if !hasOutput {
+	if state == nil {
 		return err
 	}
-	return output.finishExport(err)
+	// The summary follows the end of the last record, because a terminal shows both streams.
+	if err = output.finishExport(err); err == nil {
+		fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n",
+			formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())
+	}
+	return err
 }

@@ -79,7 +79,7 @@ func newPartitionCommand() *cobra.Command {
 			Args:    requireArguments("NAME"),
 		}, runPartitionShow),
 		newPartitionSetCommand(),
-		newPartitionSplitCommand(),
+		newPartitionSplitCommand(), newPartitionMergeCommand(),
 		newPartitionDropCommand(),
 		newPartitionDiscardCopyCommand(),
 		newClientCommand(&cobra.Command{
@@ -96,10 +96,12 @@ func newPartitionCommand() *cobra.Command {
 func newPartitionCreateCommand() *cobra.Command {
 	var group uint64
 	var atomicPrefix atomicPrefixValue
-	cmd := newClientCommand(&cobra.Command{
-		Use:     "create NAME --group G",
+	var cmd *cobra.Command
+	cmd = newClientCommand(&cobra.Command{
+		Use:     "create NAME [--group G]",
 		Short:   "Create an empty partition",
-		Example: "  bulkmover partition create users --group 1",
+		Long:    "Create an empty partition. Without --group, it goes to the healthy group with the least load, bytes and partitions.",
+		Example: "  bulkmover partition create users\n  bulkmover partition create users --group 1",
 		Args:    requireArguments("NAME"),
 	}, func(in *invocation) error {
 		if atomicPrefix.prefix != nil {
@@ -108,7 +110,7 @@ func newPartitionCreateCommand() *cobra.Command {
 			}
 		}
 		partition, err := in.client.Admin().CreatePartition(in.ctx,
-			&bulkmoverpb.CreatePartitionRequest{Name: in.arguments[0], Group: group})
+			&bulkmoverpb.CreatePartitionRequest{Name: in.arguments[0], Group: group, ChoosesGroup: !cmd.Flags().Changed("group")})
 		if err != nil {
 			return err
 		}
@@ -123,7 +125,6 @@ func newPartitionCreateCommand() *cobra.Command {
 	})
 	cmd.Flags().Uint64Var(&group, "group", 0, "the ID of the data group `G` that owns the partition")
 	atomicPrefix.addFlag(cmd)
-	requireFlags(cmd, "group")
 	return cmd
 }
 

@@ -132,12 +132,12 @@ func (f *splitFlags) chooseKey(in *invocation, name string) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(cluster.Groups, func(group *bulkmoverpb.GroupStatus) bool { return group.Id == f.destination }) {
-			return nil, fmt.Errorf("--to: data group %d does not exist", f.destination)
+		if err := in.checkDataGroup(cluster, f.destination); err != nil {
+			return nil, fmt.Errorf("--to: %w", err)
 		}
 	}
 	if f.metric == "" {
-		return f.encoding.decode("--at", f.key)
+		return f.encoding.decodeRangeKey("--at", f.key)
 	}
 	plan, err := in.client.Admin().PlanSplit(in.ctx, &bulkmoverpb.PlanSplitRequest{Name: name, Metric: splitMetrics[f.metric]})
 	if plan.GetUpperShare() > 0 {

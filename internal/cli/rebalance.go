@@ -119,7 +119,7 @@ Ctrl-C only detaches. Applying a plan again starts no move twice. The exit code 
 		if err != nil {
 			return fmt.Errorf("read the plan %q: %w", in.arguments[0], err)
 		}
-		return in.applyPlan(plan, options, flags.isDetached)
+		return in.applyPlan(plan, nil, options, flags.isDetached)
 	}))
 }
 
@@ -155,8 +155,8 @@ func (in *invocation) printPlan(plan *rebalance.Plan) error {
 }
 
 // applyPlan starts the moves of plan, follows them as "move start" does, and prints them.
-func (in *invocation) applyPlan(plan *rebalance.Plan, options *bulkmoverpb.MoveOptions, isDetached bool) error {
-	moves, err := plan.Start(in.ctx, in.client.Admin(), options)
+func (in *invocation) applyPlan(plan *rebalance.Plan, planAgain planner, options *bulkmoverpb.MoveOptions, isDetached bool) error {
+	moves, err := in.startPlan(plan, planAgain, options)
 	if err != nil {
 		return err
 	}
@@ -179,4 +179,34 @@ func (in *invocation) applyPlan(plan *rebalance.Plan, options *bulkmoverpb.MoveO
 		fmt.Fprintln(in.stderr, "bulkmover: detached; the moves continue, and 'bulkmover move list' shows them")
 	}
 	return errors.Join(append(failures, in.printMoves(moves))...)
+}
+
+// planner returns a plan for the cluster's present ranges.
+type planner func() (*rebalance.Plan, error)
+
+// maxPlanCount bounds the plans of one command whose ranges keep changing.
+const maxPlanCount = 10
+
+// startPlan returns the started moves. If a merge or a split has outdated plan, it continues with one of planAgain, unless that is nil.
+func (in *invocation) startPlan(plan *rebalance.Plan, planAgain planner, options *bulkmoverpb.MoveOptions) (moves []*bulkmoverpb.Move, err error) {
+	isListed := map[uint64]bool{}
+	for planCount := 1; ; planCount++ {
+		started, err := plan.Start(in.ctx, in.client.Admin(), options)
+		for _, move := range started {
+			if !isListed[move.Id] {
+				moves, isListed[move.Id] = append(moves, move), true
+			}
+		}
+		failure, isStartError := errors.AsType[*rebalance.StartError](err)
+		if isStartError && planAgain != nil && planCount < maxPlanCount && failure.IsRangeChanged(in.ctx, in.client.Admin()) {
+			fmt.Fprintln(in.stderr, "A merge or a split has changed a range; planning again.")
+			if plan, err = planAgain(); err == nil {
+				continue
+			}
+		}
+		if err != nil && len(moves) > len(started) {
+			err = fmt.Errorf("an earlier plan has started %d moves, which continue; for the rest: %w", len(moves)-len(started), err)
+		}
+		return moves, err
+	}
 }

@@ -191,8 +191,8 @@ func (in *invocation) printRecords(records iter.Seq2[*bulkmoverpb.Record, error]
 		if in.json {
 			line = recordfile.AppendRecordLine(line[:0], record.Key, record.Value)
 		} else {
-			line = fmt.Appendf(line[:0], "%s\t%s\n",
-				textformat.EscapeText(string(record.Key)), textformat.EscapeText(string(record.Value)))
+			line = append(textformat.AppendEscapedText(line[:0], record.Key), '\t')
+			line = append(textformat.AppendEscapedText(line, record.Value), '\n')
 		}
 		if _, err := output.Write(line); err != nil {
 			return err

@@ -74,7 +74,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-		newBackupCommand(), newBenchCommand(), newCertsCommand(), newClusterCommand(), newDeleteCommand(), newDemoCommand(),
+		newBackupCommand(), newBalancerCommand(),
+		newBenchCommand(), newCertsCommand(), newClusterCommand(), newDeleteCommand(), newDemoCommand(),
 		newDevCommand(), newExportCommand(), newFaultTestCommand(), newGetCommand(), newGroupCommand(),
 		newImportCommand(), newLeaderCommand(), newLoadCommand(), newMoveCommand(), newNodeCommand(), newPartitionCommand(),
 		newPutCommand(), newRebalanceCommand(), newScanCommand(), newStatusCommand(), newTopCommand(),

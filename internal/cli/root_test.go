@@ -45,7 +45,7 @@ func TestUsageErrorsExitWithTwo(t *testing.T) {
 		"status extra":                           `unexpected argument "extra"`,
 		"put users key":                          "missing argument VALUE",
 		"get users ! --base64":                   "not base64",
-		"partition create users":                 `"group" not set`,
+		"partition create users --group one":     `invalid argument "one" for "--group"`,
 		"partition drop users":                   "--yes",
 		"move start users":                       `"to" not set`,
 		"move start users --to 2 --max-rate x":   "80MB/s",

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,6 +19,7 @@ import (
 type clusterView struct {
 	ClusterID string      `json:"cluster_id"`
 	Groups    []groupView `json:"groups"`
+	Spares    []spareView `json:"spares"`
 	Moves     []moveView  `json:"moves"`
 	Problems  []string    `json:"problems"`
 
@@ -39,6 +41,8 @@ type groupView struct {
 type nodeView struct {
 	ID                    uint64 `json:"id"`
 	Address               string `json:"address"`
+	Zone                  string `json:"zone"`
+	ReplacesNodeID        uint64 `json:"replaces_node_id,omitempty"`
 	Voter                 bool   `json:"voter"`
 	Live                  bool   `json:"live"`
 	Current               bool   `json:"current"`
@@ -61,6 +65,19 @@ type nodeView struct {
 	Scrub scrubView `json:"scrub"`
 }
 
+type spareView struct {
+	ID            uint64 `json:"id"`
+	Address       string `json:"address"`
+	Zone          string `json:"zone"`
+	Available     bool   `json:"available"`
+	Version       string `json:"version"`
+	FreeDiskBytes uint64 `json:"free_disk_bytes"`
+}
+
+func newSpareView(spare *bulkmoverpb.SpareStatus) spareView {
+	return spareView{spare.Id, spare.Address, spare.Zone, spare.UnavailableReason == "", spare.Version, spare.FreeDiskBytes}
+}
+
 type loadView struct {
 	ReadsPerSecond      float64 `json:"reads_per_second"`
 	WritesPerSecond     float64 `json:"writes_per_second"`
@@ -81,6 +98,7 @@ func newGroupView(group *bulkmoverpb.GroupStatus) groupView {
 func newNodeView(node *bulkmoverpb.NodeStatus) nodeView {
 	return nodeView{
 		ID: node.Id, Address: node.Address, Voter: node.Voter, Live: node.Live, Current: node.Current,
+		Zone: node.Zone, ReplacesNodeID: node.ReplacesNodeId,
 		Ready: node.Ready, Version: node.Version, MaxClusterVersion: node.GetSupportedVersion(), FenceReason: node.FenceReason,
 		AppliedIndex: node.AppliedIndex, LaggingPartitionCount: node.LaggingPartitionCount,
 		FreeDiskBytes: node.FreeDiskBytes, AvailableDiskBytes: node.AvailableDiskBytes,
@@ -121,8 +139,8 @@ func runStatus(in *invocation) error {
 		ClusterVersion: cluster.ClusterVersion, MaxClusterVersion: cluster.MaxClusterVersion,
 		UpgradeBlockers: mapSlice(cluster.UpgradeBlockers, newUpgradeBlockerView),
 		ClusterID:       cluster.ClusterId, Groups: mapSlice(cluster.Groups, newGroupView),
-		Moves:    mapSlice(cluster.Moves, newMoveView),
-		Problems: append([]string{}, statustext.ListProblems(cluster.Groups)...),
+		Moves: mapSlice(cluster.Moves, newMoveView), Spares: mapSlice(cluster.Spares, newSpareView),
+		Problems: append([]string{}, statustext.ListClusterProblems(cluster)...),
 	}
 	return in.printResult(view, func(table *textTable) {
 		table.addLine("Cluster %s", textformat.EscapeText(view.ClusterID))
@@ -132,6 +150,7 @@ func runStatus(in *invocation) error {
 		writeGroupTable(table, view.Groups)
 		table.addRow()
 		writeNodeTable(table, cluster.Groups...)
+		writeSpareTable(table, view.Spares)
 		if len(view.Moves) > 0 {
 			table.addRow()
 			writeMoveTable(table, view.Moves)
@@ -146,21 +165,29 @@ func runStatus(in *invocation) error {
 	})
 }
 
-// writeVersions lists the nodes of each version only if the live nodes differ.
+// writeVersions lists the nodes of each version only if the live nodes differ. Source builds of two releases can have
+// the same version text, so the supported cluster version counts too.
 func writeVersions(table *textTable, groups []*bulkmoverpb.GroupStatus) {
-	nodeIDs := map[string][]string{}
+	type release struct {
+		version           string
+		maxClusterVersion uint32
+	}
+	nodeIDs := map[release][]string{}
 	for _, group := range groups {
 		for _, node := range group.Nodes {
 			if node.Live {
-				nodeIDs[node.Version] = append(nodeIDs[node.Version], fmt.Sprint(node.Id))
+				key := release{node.Version, node.GetSupportedVersion()}
+				nodeIDs[key] = append(nodeIDs[key], fmt.Sprint(node.Id))
 			}
 		}
 	}
-	for _, version := range slices.Sorted(maps.Keys(nodeIDs)) {
+	for _, key := range slices.SortedFunc(maps.Keys(nodeIDs), func(a, b release) int {
+		return cmp.Or(cmp.Compare(a.maxClusterVersion, b.maxClusterVersion), cmp.Compare(a.version, b.version))
+	}) {
 		if len(nodeIDs) == 1 {
-			table.addLine("Version %s", version)
+			table.addLine("Version %s", key.version)
 		} else {
-			table.addLine("Version %s on nodes %s", version, strings.Join(nodeIDs[version], ", "))
+			table.addLine("Version %s (supports cluster version %d) on nodes %s", key.version, key.maxClusterVersion, strings.Join(nodeIDs[key], ", "))
 		}
 	}
 }
@@ -182,17 +209,41 @@ func writeGroupTable(table *textTable, groups []groupView) {
 	}
 }
 
+// writeNodeTable has a column of zones only if a node has one.
 func writeNodeTable(table *textTable, groups ...*bulkmoverpb.GroupStatus) {
-	table.addRow("NODE", "GROUP", "ADDRESS", "ROLE", "HEALTH", "APPLIED", "FREE DISK", "SCRUB")
+	hasZones := slices.ContainsFunc(groups, func(group *bulkmoverpb.GroupStatus) bool {
+		return slices.ContainsFunc(group.Nodes, func(node *bulkmoverpb.NodeStatus) bool { return node.Zone != "" })
+	})
+	addRow := func(zone string, cells ...any) {
+		if hasZones {
+			cells = slices.Insert(cells, 2, any(cmp.Or(zone, "-")))
+		}
+		table.addRow(cells...)
+	}
+	addRow("ZONE", "NODE", "GROUP", "ADDRESS", "ROLE", "HEALTH", "APPLIED", "FREE DISK", "SCRUB")
 	for _, group := range groups {
 		for _, node := range group.Nodes {
 			role, health := statustext.DescribeRole(group, node), statustext.DescribeHealth(group, node)
 			if !node.Live {
-				table.addRow(node.Id, group.Id, node.Address, role, health, "-", "-", "-")
+				addRow(node.Zone, node.Id, group.Id, node.Address, role, health, "-", "-", "-")
 				continue
 			}
-			table.addRow(node.Id, group.Id, node.Address, role, health, node.AppliedIndex,
+			addRow(node.Zone, node.Id, group.Id, node.Address, role, health, node.AppliedIndex,
 				formatByteCount(node.FreeDiskBytes), newScrubView(node.Scrub).formatSummary())
 		}
+	}
+}
+
+func writeSpareTable(table *textTable, spares []spareView) {
+	if len(spares) > 0 {
+		table.addRow()
+		table.addRow("SPARE", "ZONE", "ADDRESS", "STATE", "FREE DISK")
+	}
+	for _, spare := range spares {
+		state := "available"
+		if !spare.Available {
+			state = "unavailable"
+		}
+		table.addRow(spare.ID, cmp.Or(spare.Zone, "-"), spare.Address, state, formatByteCount(spare.FreeDiskBytes))
 	}
 }

@@ -60,19 +60,22 @@ func (in *invocation) callEndpoint(endpoint string, call func(context.Context, b
 	ctx, cancel := context.WithTimeout(in.ctx, endpointProbeTimeout)
 	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx, client.DirectHeader, "1")
+	if clusterID := in.clientFlags.clusterID; clusterID != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, bulkmoverpb.ClusterIDHeader, clusterID)
+	}
 	return call(ctx, bulkmoverpb.NewAdminClient(connection))
 }
 
-// probeEndpoint returns the node's own answer to a status request, or "" if there is none.
+// probeEndpoint returns the node's own answer to a status request, or "" if there is none. A node of another cluster gives none.
 func (in *invocation) probeEndpoint(endpoint string) string {
 	err := in.callEndpoint(endpoint, func(ctx context.Context, admin bulkmoverpb.AdminClient) error {
 		_, err := admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
 		return err
 	})
-	switch {
+	switch refusal := bulkmoverpb.GetRefusal(err); {
 	case err == nil:
 		return "it has just become the leader"
-	case bulkmoverpb.GetRefusal(err) == nil:
+	case refusal == nil || refusal.Reason == bulkmoverpb.Refusal_REASON_WRONG_NODE:
 		return ""
 	}
 	return status.Convert(err).Message()

@@ -40,7 +40,7 @@ type topPartitionView struct {
 
 func addMetricFlag(cmd *cobra.Command, metric *rebalance.Metric) {
 	*metric = rebalance.Requests
-	cmd.Flags().Var(metric, "by", "the `METRIC` of load: requests, writes, bandwidth or size")
+	cmd.Flags().Var(metric, "by", "the `METRIC` of load: requests, writes, bandwidth or size; for a plan also all, which weighs CPU, requests, size and count")
 }
 
 func newTopCommand() *cobra.Command {

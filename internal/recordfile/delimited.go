@@ -3,10 +3,10 @@ package recordfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -18,6 +18,7 @@ const (
 	delimiters     = ",\t;|"
 	maxHeaderBytes = 64 << 10
 	expectedHeader = `a header names the columns "key" or "key_base64", and "value" or "value_base64"`
+	columnHint     = "to use other columns, pass --key-column and --value-column"
 )
 
 var errUnclosedQuote = errors.New("a field starts with a quote that is never closed; " + quotingRule)
@@ -28,6 +29,8 @@ const quotingRule = `to keep a leading quote, put the field in quotes and double
 type delimitedHeader struct {
 	delimiter  byte
 	key, value column
+	// columnCount is the number of fields of the header if other columns are ignored, and otherwise 0.
+	columnCount int
 }
 
 type column struct {
@@ -37,7 +40,7 @@ type column struct {
 }
 
 // readHeader reads up to the first row that is not empty.
-func (r *Reader) readHeader() error {
+func (r *Reader) readHeader(layout Layout) error {
 	for {
 		line, readError := appendRestOfLine(nil, r.input, maxHeaderBytes)
 		r.lineCount++
@@ -51,7 +54,7 @@ func (r *Reader) readHeader() error {
 		content := bytes.Trim(line, delimiters+"\" \r\n")
 		if len(content) > 0 && !bytes.EqualFold(content, []byte("sep=")) {
 			var err error
-			r.header, err = parseHeader(line)
+			r.header, err = parseHeader(line, layout)
 			return err
 		}
 		if readError != nil {
@@ -60,44 +63,58 @@ func (r *Reader) readHeader() error {
 	}
 }
 
-func parseHeader(line []byte) (*delimitedHeader, error) {
+func parseHeader(line []byte, layout Layout) (*delimitedHeader, error) {
 	delimiterIndex := bytes.IndexAny(line, delimiters)
 	if delimiterIndex < 0 {
 		return nil, fmt.Errorf("found %.40q; %s", bytes.TrimSpace(line), expectedHeader)
 	}
 	header := &delimitedHeader{delimiter: line[delimiterIndex]}
-	decoder := rowDecoder{header: header}
+	decoder, headerText := rowDecoder{header: header}, bytes.TrimSpace(line)
 	for index, isLast := 0, false; !isLast; index++ {
 		field, rest, isLastField, err := decoder.decodeField(line)
 		if err != nil {
 			return nil, err
 		}
-		if err := header.addColumn(string(field), index); err != nil {
+		if err := header.addColumn(string(field), index, layout); err != nil {
 			return nil, err
 		}
-		line, isLast = rest, isLastField
+		if line, isLast = rest, isLastField; layout.HasNamedColumns() {
+			header.columnCount++
+		}
 	}
-	if header.key.name == "" || header.value.name == "" {
+	switch {
+	case header.key.name != "" && header.value.name != "":
+		return header, nil
+	case !layout.HasNamedColumns():
 		return nil, errors.New("a column is missing; " + expectedHeader)
+	case header.key.name == "":
+		return nil, fmt.Errorf("the header %.200q has no column %q; name the keys with --key-column", headerText, cmp.Or(layout.KeyColumn, "key"))
 	}
-	return header, nil
+	return nil, fmt.Errorf("the header %.200q has no column %q; name the values with --value-column", headerText, cmp.Or(layout.ValueColumn, "value"))
 }
 
-func (h *delimitedHeader) addColumn(text string, index int) error {
-	name, target := strings.ToLower(strings.TrimSpace(text)), &h.key
-	switch name {
-	case "":
-		return nil
-	case "key", "key_base64":
-	case "value", "value_base64":
-		target = &h.value
-	default:
-		if strings.Contains(name, "\r") {
-			return errors.New("the lines end with CR; convert them to LF or CRLF")
-		}
-		return fmt.Errorf("unknown column %.40q; %s", text, expectedHeader)
+// matchesColumn reports whether name is selectedName or, if that is empty, a form of standardName.
+func matchesColumn(name, selectedName, standardName string) bool {
+	if selectedName != "" {
+		return strings.EqualFold(name, selectedName)
 	}
-	if len(name) != len(text) {
+	return strings.TrimSuffix(name, "_base64") == standardName
+}
+
+func (h *delimitedHeader) addColumn(text string, index int, layout Layout) error {
+	name, target := strings.ToLower(strings.TrimSpace(text)), &h.key
+	switch {
+	case strings.Contains(name, "\r"):
+		return errors.New("the lines end with CR; convert them to LF or CRLF")
+	case matchesColumn(name, layout.KeyColumn, "key"):
+	case matchesColumn(name, layout.ValueColumn, "value"):
+		target = &h.value
+	case name == "" || layout.HasNamedColumns():
+		return nil
+	default:
+		return fmt.Errorf("unknown column %.40q; %s; %s", text, expectedHeader, columnHint)
+	}
+	if strings.TrimSpace(text) != text {
 		return fmt.Errorf("column %.40q is padded; remove the padding from every row, because spaces are part of a key or value", text)
 	}
 	if target.name != "" {
@@ -113,7 +130,9 @@ func (h *delimitedHeader) appendRestOfQuotedField(block []byte, input *bufio.Rea
 	maxBytes := len(block) + maxLineBytes
 	for isQuoted := h.endsInQuotedField(block, false); isQuoted && readError == nil; {
 		var line []byte
-		line, readError = appendRestOfLine(nil, input, maxBytes-len(block))
+		if line, readError = appendRestOfLine(nil, input, maxBytes-len(block)); readError != nil && !errors.Is(readError, io.EOF) {
+			break // A partial line could end the row with a truncated field.
+		}
 		block, isQuoted = append(block, line...), h.endsInQuotedField(line, true)
 	}
 	return block, readError
@@ -148,7 +167,7 @@ type rowDecoder struct {
 // decodeRow returns the record at the start of data and the rest of data. The key is nil if every field is empty.
 func (d *rowDecoder) decodeRow(data []byte) (key, value, rest []byte, err error) {
 	d.decoded = d.decoded[:0]
-	fieldCount := 0
+	fieldCount, hasOtherText := 0, false
 	for isLast := false; !isLast; fieldCount++ {
 		var field []byte
 		if field, data, isLast, err = d.decodeField(data); err != nil {
@@ -159,15 +178,18 @@ func (d *rowDecoder) decodeRow(data []byte) (key, value, rest []byte, err error)
 			key = field
 		case fieldCount == d.header.value.index:
 			value = field
-		case len(field) > 0:
+		case fieldCount < d.header.columnCount:
+			hasOtherText = hasOtherText || len(bytes.TrimSpace(field)) > 0
+		// With ignored columns, an extra field is the only sign of a delimiter that has shifted the others.
+		case len(field) > 0 || d.header.columnCount > 0:
 			return nil, nil, nil, fmt.Errorf("field %d, %.20q, has no column in the header; put a field that contains %q in quotes",
 				fieldCount+1, field, d.header.delimiter)
 		}
 	}
-	if len(value) == 0 && (len(key) == 0 || fieldCount == 1 && len(bytes.TrimSpace(key)) == 0) {
+	if !hasOtherText && len(value) == 0 && (len(key) == 0 || fieldCount == 1 && len(bytes.TrimSpace(key)) == 0) {
 		return nil, nil, data, nil
 	}
-	if columnCount := max(d.header.key.index, d.header.value.index) + 1; fieldCount < columnCount {
+	if columnCount := max(d.header.key.index+1, d.header.value.index+1, d.header.columnCount); fieldCount < columnCount {
 		return nil, nil, nil, fmt.Errorf("the row ends after field %d, expected %d fields separated by %q",
 			fieldCount, columnCount, d.header.delimiter)
 	}
@@ -200,7 +222,7 @@ func (d *rowDecoder) decodeField(data []byte) (field, rest []byte, isLast bool, 
 			return nil, nil, false, err
 		}
 	}
-	end := slices.IndexFunc(data, func(character byte) bool { return character == d.header.delimiter || character == '\n' })
+	end := findFieldEnd(data, d.header.delimiter)
 	text := data
 	if end >= 0 {
 		text, rest = data[:end], data[end+1:]
@@ -215,6 +237,25 @@ func (d *rowDecoder) decodeField(data []byte) (field, rest []byte, isLast bool, 
 		return nil, nil, false, fmt.Errorf("unexpected %.20q after a closing quote; %s", text, quotingRule)
 	}
 	return field, rest, isLast, nil
+}
+
+// findFieldEnd returns the index of the first delimiter or line feed in data, or -1.
+func findFieldEnd(data []byte, delimiter byte) int {
+	// The windows bound the search for one character beyond the other, which a row of many fields would repeat.
+	const windowBytes = 256
+	for start := 0; start < len(data); start += windowBytes {
+		window := data[start:min(start+windowBytes, len(data))]
+		end := bytes.IndexByte(window, '\n')
+		if end >= 0 {
+			window = window[:end]
+		}
+		if index := bytes.IndexByte(window, delimiter); index >= 0 {
+			return start + index
+		} else if end >= 0 {
+			return start + end
+		}
+	}
+	return -1
 }
 
 // decodeQuotedText returns the text before the closing quote, and data after it.

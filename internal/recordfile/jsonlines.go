@@ -27,20 +27,24 @@ func AppendRecordLine(line, key, value []byte) []byte {
 
 func appendRecordField(line []byte, name string, data []byte) []byte {
 	line = append(append(line, '"'), name...)
-	if utf8.Valid(data) {
+	switch {
+	case !utf8.Valid(data):
+		line = base64.StdEncoding.AppendEncode(append(line, `_base64":"`...), data)
+	case countLiteralBytes(data) == len(data):
+		line = append(append(line, `":"`...), data...)
+	default:
 		line, _ = jsontext.AppendQuote(append(line, `":`...), data) // fails only for invalid UTF-8
 		return line
 	}
-	line = base64.StdEncoding.AppendEncode(append(line, `_base64":"`...), data)
 	return append(line, '"')
 }
 
-// LineDecoder decodes JSON Lines records. Unlike encoding/json, jsontext rejects invalid UTF-8 and
+// lineDecoder decodes JSON Lines records. Unlike encoding/json, jsontext rejects invalid UTF-8 and
 // unpaired surrogates instead of replacing them.
-type LineDecoder struct {
+type lineDecoder struct {
 	input   bytes.Buffer
 	decoder jsontext.Decoder
-	// decoded backs the keys and values returned so far. It only grows, so they stay valid.
+	// decoded backs the returned keys and values that are not part of their lines.
 	decoded []byte
 	scratch []byte
 }
@@ -51,22 +55,15 @@ type recordField struct {
 	data []byte
 }
 
-// NewLineDecoder returns a decoder with room for capacity bytes of keys and values.
-func NewLineDecoder(capacity int) *LineDecoder {
-	return &LineDecoder{decoded: make([]byte, 0, capacity)}
-}
-
-// DecodeLine returns the record on line, or nil if line is blank.
-func (d *LineDecoder) DecodeLine(line []byte) (*bulkmoverpb.Mutation, error) {
-	key, value, err := d.decodeRecord(line)
-	if key == nil {
-		return nil, err
-	}
-	return &bulkmoverpb.Mutation{Key: key, Value: value}, nil
-}
-
 // decodeRecord returns a nil key if line is blank or invalid.
-func (d *LineDecoder) decodeRecord(line []byte) (_, _ []byte, _ error) {
+func (d *lineDecoder) decodeRecord(line []byte) (key, value []byte, _ error) {
+	if key, value = d.decodePlainRecord(line); key != nil {
+		return key, value, nil
+	}
+	return d.decodeAnyRecord(line)
+}
+
+func (d *lineDecoder) decodeAnyRecord(line []byte) (_, _ []byte, _ error) {
 	// Concatenated files can have a byte order mark on any line.
 	line = bytes.TrimPrefix(line, byteOrderMark)
 	content := bytes.Trim(line, " \t\r\n")
@@ -104,7 +101,7 @@ func (d *LineDecoder) decodeRecord(line []byte) (_, _ []byte, _ error) {
 	return key.data, value.data, nil
 }
 
-func (d *LineDecoder) decodeMember(key, value *recordField) error {
+func (d *lineDecoder) decodeMember(key, value *recordField) error {
 	token, err := d.decoder.ReadToken()
 	if err != nil {
 		return err
@@ -140,7 +137,7 @@ func (d *LineDecoder) decodeMember(key, value *recordField) error {
 }
 
 // decodeString returns the bytes of the member name, whose value is the valid JSON string quoted.
-func (d *LineDecoder) decodeString(name string, quoted []byte) (data []byte, err error) {
+func (d *lineDecoder) decodeString(name string, quoted []byte) (data []byte, err error) {
 	text := quoted[1 : len(quoted)-1]
 	if bytes.IndexByte(text, '\\') >= 0 {
 		if d.scratch, err = jsontext.AppendUnquote(d.scratch[:0], quoted); err != nil {
@@ -188,6 +185,8 @@ func newNotObjectError(content []byte) error {
 		return errors.New("the input is compressed with gzip; pipe it through zcat")
 	case content[0] == '[':
 		return errors.New("expected a JSON object, found an array; convert it to one object per line with jq -c '.[]'")
+	case bytes.ContainsAny(content, delimiters):
+		return fmt.Errorf("expected a JSON object, found %.20q; for CSV or TSV, pass --format", content)
 	}
 	return fmt.Errorf("expected a JSON object, found %.20q", content)
 }

@@ -23,6 +23,7 @@ var invalidRecordLines = []struct{ line, cause string }{
 	{`[{"key":"a","value":"b"}]`, "found an array"},
 	{"\xff\xfe{\x00", "UTF-16"},
 	{"\x1f\x8b\x08", "gzip"},
+	{"key,value", "pass --format"},
 	{`{`, "ends inside the record"},
 	{`{"key":"a","value":"b`, "ends inside the record"},
 	{`{"key":"a","value":"b",}`, "invalid JSON at byte 23"},
@@ -44,10 +45,19 @@ var invalidRecordLines = []struct{ line, cause string }{
 	{`{"key":"a","value_base64":"Yg"}`, "base64"},
 }
 
+// decodeLine returns the record on line, or nil if line is blank.
+func (d *lineDecoder) decodeLine(line []byte) (*bulkmoverpb.Mutation, error) {
+	key, value, err := d.decodeRecord(line)
+	if key == nil {
+		return nil, err
+	}
+	return &bulkmoverpb.Mutation{Key: key, Value: value}, nil
+}
+
 func TestDecodeLineAcceptsValidRecords(t *testing.T) {
-	var decoder LineDecoder
+	var decoder lineDecoder
 	for _, test := range validRecordLines {
-		record, err := decoder.DecodeLine([]byte(test.line))
+		record, err := decoder.decodeLine([]byte(test.line))
 		if err != nil || string(record.GetKey()) != test.key || string(record.GetValue()) != test.value {
 			t.Errorf("line %q gave %v, %v; expected key %q and value %q", test.line, record, err, test.key, test.value)
 		}
@@ -55,9 +65,9 @@ func TestDecodeLineAcceptsValidRecords(t *testing.T) {
 }
 
 func TestDecodeLineNamesCause(t *testing.T) {
-	var decoder LineDecoder
+	var decoder lineDecoder
 	for _, test := range invalidRecordLines {
-		if _, err := decoder.DecodeLine([]byte(test.line)); err == nil || !strings.Contains(err.Error(), test.cause) {
+		if _, err := decoder.decodeLine([]byte(test.line)); err == nil || !strings.Contains(err.Error(), test.cause) {
 			t.Errorf("line %q gave error %v, expected %q", test.line, err, test.cause)
 		}
 	}
@@ -72,7 +82,7 @@ func FuzzDecodeLine(f *testing.F) {
 		f.Add([]byte(test.line))
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
-		record, err := new(LineDecoder).DecodeLine(line)
+		record, err := new(lineDecoder).decodeLine(line)
 		if err != nil || record == nil {
 			return
 		}
@@ -99,7 +109,7 @@ func FuzzRecordRoundTrip(f *testing.F) {
 			t.Skip("the record is outside the limits")
 		}
 		line := AppendRecordLine(nil, key, value)
-		record, err := new(LineDecoder).DecodeLine(line)
+		record, err := new(lineDecoder).decodeLine(line)
 		if err != nil || !bytes.Equal(record.Key, key) || !bytes.Equal(record.Value, value) ||
 			bytes.Count(line, []byte("\n")) != 1 {
 			t.Fatalf("record %q, %q was encoded as %q and decoded as %v, %v", key, value, line, record, err)

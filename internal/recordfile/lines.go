@@ -8,15 +8,15 @@ import (
 	"io"
 )
 
-// BlockBytes is the input of one block, less the rest of its last record. Even a block of the shortest JSON Lines
-// records, or one that ends with the longest, is within the limits of a batch.
+// BlockBytes is the input of one block, less the rest of its last record. Even a block that ends with the longest
+// record is within the byte limit of a batch.
 const BlockBytes = 512 << 10
 
 var errLineTooLong = fmt.Errorf("the line is longer than %d bytes, which no valid record needs", maxLineBytes)
 
-// ReadLines returns the next whole lines, with io.EOF if they are the last. With any other error,
+// readLines returns the next whole lines, with io.EOF if they are the last. With any other error,
 // it returns the whole lines before it.
-func ReadLines(reader *bufio.Reader) ([]byte, error) {
+func readLines(reader *bufio.Reader) ([]byte, error) {
 	block := make([]byte, 0, BlockBytes+(8<<10))
 	var err error
 	for len(block) < BlockBytes && err == nil {

@@ -12,8 +12,6 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -27,6 +25,18 @@ const (
 	CSV       Format = "csv"
 	TSV       Format = "tsv"
 )
+
+// Layout is how a file holds its records.
+type Layout struct {
+	Format Format
+	// IsFormatInferred is set if Format follows only from the file's name. A file that starts with { or is blank is then JSON Lines.
+	IsFormatInferred bool
+	// KeyColumn and ValueColumn replace the standard names of a CSV or TSV header. With either, other columns are ignored.
+	KeyColumn, ValueColumn string
+}
+
+// HasNamedColumns reports whether KeyColumn or ValueColumn is set.
+func (l Layout) HasNamedColumns() bool { return l.KeyColumn != "" || l.ValueColumn != "" }
 
 var gzipMagic = []byte{0x1F, 0x8B}
 
@@ -86,31 +96,60 @@ func (m *blockMeter) Read(output []byte) (int, error) {
 	return byteCount, err
 }
 
-// NewReader reads the header of input, if format has one.
-func NewReader(input io.Reader, format Format) (*Reader, error) {
+// NewReader reads the header of input, if its format has one.
+func NewReader(input io.Reader, layout Layout) (*Reader, error) {
 	buffered := bufio.NewReaderSize(input, 256<<10)
-	input = buffered
 	magic, err := buffered.Peek(len(gzipMagic))
 	if bytes.Equal(magic, gzipMagic) {
 		input, err = gzip.NewReader(buffered)
+		buffered = bufio.NewReader(input)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	r := &Reader{meter: blockMeter{input: transform.NewReader(input, unicode.BOMOverride(transform.Nop))}}
+	text, err := newTextReader(buffered)
+	if err != nil {
+		return nil, newLineError(1, err)
+	}
+	r := &Reader{meter: blockMeter{input: text}}
 	r.input = bufio.NewReaderSize(&r.meter, 16<<10)
-	if format != JSONLines {
-		if err := r.readHeader(); err != nil {
-			return nil, newLineError(r.lineCount, err)
+	if layout.Format == JSONLines {
+		return r, nil
+	}
+	if layout.IsFormatInferred && !layout.HasNamedColumns() {
+		if isJSON, err := startsAsJSONLines(r.input); err != nil {
+			return nil, newLineError(1, err)
+		} else if isJSON {
+			return r, nil
 		}
 	}
+	if err := r.readHeader(layout); err != nil {
+		return nil, newLineError(r.lineCount, err)
+	}
 	return r, nil
+}
+
+// startsAsJSONLines reports whether input has only white space before its first { or its end. It consumes nothing.
+func startsAsJSONLines(input *bufio.Reader) (bool, error) {
+	for length := 1; length <= input.Size(); length++ {
+		start, err := input.Peek(length)
+		if errors.Is(err, io.EOF) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		if last := start[length-1]; strings.IndexByte(" \t\r\n", last) < 0 {
+			return last == '{', nil
+		}
+	}
+	return false, nil
 }
 
 // Block is consecutive records of a file.
 type Block struct {
 	data      []byte
 	firstLine int
+	lineCount int
 	header    *delimitedHeader
 }
 
@@ -118,12 +157,12 @@ type Block struct {
 // onLongBlock, unless it is nil, is called once before a block grows beyond a few MiB, and can wait for memory.
 func (r *Reader) ReadBlock(onLongBlock func()) (Block, error) {
 	r.meter.blockBytes, r.meter.onLongBlock = 0, onLongBlock
-	data, err := ReadLines(r.input)
+	data, err := readLines(r.input)
 	if r.header != nil && (err == nil || errors.Is(err, io.EOF)) {
 		data, err = r.header.appendRestOfQuotedField(data, r.input, err)
 	}
-	block := Block{data: data, firstLine: r.lineCount + 1, header: r.header}
-	r.lineCount += bytes.Count(data, []byte{'\n'})
+	block := Block{data: data, firstLine: r.lineCount + 1, lineCount: bytes.Count(data, []byte{'\n'}), header: r.header}
+	r.lineCount += block.lineCount
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = newLineError(r.lineCount+1, err)
 	}
@@ -136,10 +175,13 @@ func (b Block) GetSize() int { return len(b.data) }
 // GetFirstLine returns the number of the block's first line. No line has more than one record.
 func (b Block) GetFirstLine() int { return b.firstLine }
 
+// GetLineCount returns the number of the block's line endings.
+func (b Block) GetLineCount() int { return b.lineCount }
+
 // VisitRecords calls visit with each record in order. The key and value are valid only during the call. An invalid
 // record's error names its line; an error of visit is returned as it is.
 func (b Block) VisitRecords(visit func(key, value []byte) error) error {
-	var lines LineDecoder
+	var lines lineDecoder
 	rows := rowDecoder{header: b.header}
 	for rest := b.data; len(rest) > 0; {
 		offset := len(b.data) - len(rest)

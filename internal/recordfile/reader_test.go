@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -18,7 +19,11 @@ import (
 
 // readFields returns the keys and values of a file, alternately.
 func readFields(content string, format Format) ([]string, error) {
-	reader, err := NewReader(strings.NewReader(content), format)
+	return readFieldsWithLayout(content, Layout{Format: format})
+}
+
+func readFieldsWithLayout(content string, layout Layout) ([]string, error) {
+	reader, err := NewReader(strings.NewReader(content), layout)
 	var fields []string
 	for err == nil {
 		var block Block
@@ -44,9 +49,15 @@ func compress(content string) string {
 	return output.String()
 }
 
+// encodeUTF16 returns little-endian text with a byte order mark.
+func encodeUTF16(text string) string {
+	encoded, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	return encoded
+}
+
 func TestReaderAcceptsCommonFileForms(t *testing.T) {
 	const clean = "key,value\né,1\nb,\n"
-	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("key\tvalue\r\né\t1\r\nb\t\r\n")
+	utf16 := encodeUTF16("key\tvalue\r\né\t1\r\nb\t\r\n")
 	for _, content := range []string{
 		clean, "\uFEFF" + clean, utf16, compress(clean), compress(clean[:12]) + compress(clean[12:]),
 		"Value;KEY\r\n1;é\r\n;b", "sep=|\n\nkey|value\né|1\n\n|\n  \nb|\n", "\"key\",\"value\"\n\"é\",\"1\"\r\n\"b\",\"\"",
@@ -79,6 +90,8 @@ func TestReaderNamesTheLineAndCause(t *testing.T) {
 		{"key,value\na\n", "line 2: the row ends after field 1"},
 		{"key,value\na,b,c\n", `line 2: field 3, "c", has no column`},
 		{"key,value\n,b\n", "line 2: key is 0 bytes"},
+		{encodeUTF16("key,value\na,b\nc") + "\x3d\xd8" + encodeUTF16(",d\n")[2:], "line 3: the text is not valid UTF-16"},
+		{encodeUTF16("key,value\na,b") + "c", "line 2: the text is not valid UTF-16"},
 		{"key,value\na,\xe9\n", `line 2: "value" is not UTF-8`},
 		{"key,value_base64\na,Yg\n", "line 2: \"value_base64\" is not standard"},
 		{"key,value\na,\"b\"@en\n", `line 2: unexpected "@en" after a closing quote`},
@@ -90,6 +103,65 @@ func TestReaderNamesTheLineAndCause(t *testing.T) {
 		if _, err := readFields(test.content, CSV); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("file %.40q gave error %v, expected %q", test.content, err, test.expected)
 		}
+	}
+}
+
+func TestNamedColumnsAreReadAndOthersIgnored(t *testing.T) {
+	const header = "name,ID,email,key\n"
+	layout := Layout{Format: CSV, KeyColumn: "id", ValueColumn: "Email"}
+	fields, err := readFieldsWithLayout(header+"\"Doe, \n\xe9\",1,a@example.org,x\n\n  \n,,,\n,2,,\n", layout)
+	if expected := []string{"1", "a@example.org", "2", ""}; err != nil || !slices.Equal(fields, expected) {
+		t.Errorf("got %q, %v; expected %q", fields, err, expected)
+	}
+	for content, expected := range map[string]string{
+		"id,mail\n":           `the header "id,mail" has no column "Email"`,
+		"key,email\n":         `has no column "id"`,
+		"id,email,id\n":       `both "id" and "id"`,
+		"id,email,a\r1,b,c":   "end with CR",
+		header + "a,b,1,c,\n": `line 2: field 5, "", has no column`,
+		header + "1,a,b\n":    "line 2: the row ends after field 3, expected 4",
+		header + "a,,,\n":     "line 2: key is 0 bytes",
+	} {
+		if _, err := readFieldsWithLayout(content, layout); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("file %q gave error %v, expected %q", content, err, expected)
+		}
+	}
+}
+
+// The previous release imports each of these files, whatever its name.
+func TestJSONLinesWithTheNameOfACSVFileAreRead(t *testing.T) {
+	const line = `{"key":"a","value":"1"}`
+	layout, record := Layout{Format: CSV, IsFormatInferred: true}, []string{"a", "1"}
+	for content, expected := range map[string][]string{
+		line: record, "\r\n \t" + line: record, "\uFEFF\n" + line: record, "": nil, "\n\n": nil, "\n\tkey\tvalue\n\ta\t1": record,
+	} {
+		if fields, err := readFieldsWithLayout(content, layout); err != nil || !slices.Equal(fields, expected) {
+			t.Errorf("file %q gave %q, %v; expected %q", content, fields, err, expected)
+		}
+	}
+}
+
+// An import writes the records before an error, so none of them may be truncated.
+func TestReadErrorTruncatesNoRowAtTheEndOfABlock(t *testing.T) {
+	// The first block ends in the quoted key.
+	prefix := "key,value\na," + strings.Repeat("x", BlockBytes-6) + "\n"
+	const row = "\"b\nc\nd\",complete\n"
+	readError := errors.New("mock read failure")
+	for length := range len(row) {
+		reader, err := NewReader(io.MultiReader(strings.NewReader(prefix+row[:length]), iotest.ErrReader(readError)), Layout{Format: CSV})
+		if err != nil {
+			t.Fatal(err)
+		}
+		block, err := reader.ReadBlock(nil)
+		if !errors.Is(err, readError) {
+			t.Errorf("a failure after %q gave error %v; expected %v", row[:length], err, readError)
+		}
+		_ = block.VisitRecords(func(key, value []byte) error { // It can report the unclosed quote.
+			if string(key) != "a" {
+				t.Errorf("a failure after %q gave the record %q, %q", row[:length], key, value)
+			}
+			return nil
+		})
 	}
 }
 
@@ -152,7 +224,7 @@ func BenchmarkVisitRecords(b *testing.B) {
 	} {
 		b.Run(string(format), func(b *testing.B) {
 			b.SetBytes(4096 * 64)
-			reader, _ := NewReader(strings.NewReader(content), format)
+			reader, _ := NewReader(strings.NewReader(content), Layout{Format: format})
 			block, _ := reader.ReadBlock(nil)
 			for b.Loop() {
 				if err := block.VisitRecords(func(_, _ []byte) error { return nil }); err != nil {

@@ -30,8 +30,9 @@ type connection struct {
 	isReused  bool
 	idleTimer *time.Timer
 
-	// Only the goroutine that reads uses these. oneWayDelay includes the offset between the two clocks.
-	oneWayDelay, roundTrip recentMinimum
+	// oneWayDelay includes the offset between the two clocks. A connection for only one file takes that of its link.
+	oneWayDelay *recentMinimum
+	roundTrip   recentMinimum
 	// roundTripNanoseconds passes the lowest round trip to the goroutine that writes grants.
 	roundTripNanoseconds atomic.Int64
 	// acceptsDelays is from the sender's response. unreportedDelay is then the queueing delay of the latest block
@@ -40,13 +41,16 @@ type connection struct {
 	unreportedDelay atomic.Pointer[time.Duration]
 }
 
-// recentMinimum is the lowest sample of the latest one to two minimumWindow. The zero value has none.
+// recentMinimum is the lowest sample of the latest one to two minimumWindow. The zero value has none. It is safe for concurrent use.
 type recentMinimum struct {
+	mutex             sync.Mutex
 	current, previous time.Duration
 	startedAt         time.Time
 }
 
 func (m *recentMinimum) addSample(now time.Time, sample time.Duration) (minimum time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	switch {
 	case m.startedAt.IsZero():
 		m.current, m.previous, m.startedAt = sample, sample, now
@@ -106,7 +110,7 @@ func (p *connectionPool) acquireConnection(ctx context.Context, address clusterp
 		p.descriptors.Release(descriptorsPerConnection)
 		return nil, fmt.Errorf("connect: %w", err)
 	}
-	return &connection{stream: newStream(socket), address: address}, nil
+	return &connection{stream: newStream(socket), address: address, oneWayDelay: &recentMinimum{}}, nil
 }
 
 func (p *connectionPool) acquireDescriptors(ctx context.Context) error {

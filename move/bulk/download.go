@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/pacing"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 const (
@@ -26,8 +28,6 @@ const (
 	maxWindowBlocks = 64
 	// blockTimeout fails a download whose sender does not answer a grant.
 	blockTimeout = 5 * time.Second
-	// After waiting forwarderTimeout for a forwarder in all, a download continues from the holder.
-	forwarderTimeout = 3 * time.Second
 )
 
 // download is the content of one file as it arrives. Read and Close are for one goroutine.
@@ -61,8 +61,19 @@ type pendingBlock struct {
 func (s *Service) startDownload(
 	ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64,
 ) *download {
-	ctx, cancel := context.WithCancel(ctx)
 	limit, endLimit := s.rateLimits.beginDownload(request)
+	return s.startReceiving(ctx, request, arrivedBytes, limit, func(d *download, ctx context.Context) error {
+		defer endLimit()
+		return d.receiveFile(ctx)
+	})
+}
+
+// startReceiving returns a download whose blocks come from receive.
+func (s *Service) startReceiving(
+	ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64, limit downloadLimit,
+	receive func(*download, context.Context) error,
+) *download {
+	ctx, cancel := context.WithCancel(ctx)
 	d := &download{
 		service: s, request: request, pacer: s.config.Budget.NewReceivePacer(request), limit: limit, cancel: cancel,
 		blocks: make(chan *block, maxWindowBlocks), arrivedBytes: arrivedBytes, windowOpened: make(chan struct{}, 1),
@@ -72,11 +83,12 @@ func (s *Service) startDownload(
 		d.forwarded = s.forwarding.offerFile(request.File)
 	}
 	s.downloadCount.Add(1)
+	s.activities.beginActivity(ReceiveSender)
 	go func() {
 		defer close(d.blocks)
 		defer s.downloadCount.Add(-1)
-		defer endLimit()
-		if d.err = d.receiveFile(ctx); d.err == nil {
+		defer s.activities.endActivity(ReceiveSender)
+		if d.err = receive(d, ctx); d.err == nil {
 			d.err = io.EOF
 		}
 		d.forwarded.endContent()
@@ -129,13 +141,14 @@ func (d *download) receiveOnConnection(
 	}
 	timeout := &waitTimeout{isCumulative: isForwarder, remaining: blockTimeout}
 	if isForwarder {
-		timeout.remaining = forwarderTimeout
+		timeout.remaining = transfer.GetForwarderTimeout(d.request)
 	}
 	timeout.timer = time.AfterFunc(timeout.remaining, func() { cancel(errors.New("timed out waiting for the sender")) })
 	defer timeout.timer.Stop()
 
 	link, endDownload := d.service.links.beginDownload(c.address)
 	defer endDownload()
+	c.oneWayDelay = cmp.Or(c.oneWayDelay, &link.oneWayDelay)
 	pending := make(chan pendingBlock, maxWindowBlocks)
 	var granter errgroup.Group
 	if err = c.writeMessage(request); err == nil {
@@ -189,17 +202,12 @@ func (d *download) grantBlocks(
 	for offset < d.request.File.Size {
 		blockBytes, linkBytes, windowBytes := d.selectSizes(c, link)
 		if offset-d.consumedBytes.Load() >= windowBytes || offset-d.arrivedBytes.Load() >= linkBytes {
-			select {
-			case <-d.windowOpened:
-				continue
-			case <-ctx.Done():
-				return ctx.Err()
+			if err := d.waitForWindow(ctx, offset); err != nil {
+				return err
 			}
+			continue
 		}
-		blockBytes, err := d.limit.admitBytes(ctx, int(min(uint64(blockBytes), d.request.File.Size-offset)))
-		if err == nil {
-			err = d.pacer.Wait(ctx, blockBytes)
-		}
+		blockBytes, err := d.admitBlock(ctx, int(min(uint64(blockBytes), d.request.File.Size-offset)))
 		if err != nil {
 			return err
 		}
@@ -217,12 +225,38 @@ func (d *download) grantBlocks(
 	return nil
 }
 
+// waitForWindow returns once a block has arrived or has been read. offset is the end of the granted blocks.
+func (d *download) waitForWindow(ctx context.Context, offset uint64) error {
+	if arrivedBytes := d.arrivedBytes.Load(); 2*arrivedBytes > offset+d.consumedBytes.Load() {
+		d.service.activities.beginActivity(ReceiveWrite)
+		defer d.service.activities.endActivity(ReceiveWrite)
+	}
+	select {
+	case <-d.windowOpened:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// admitBlock waits until the operator's limit and the budget admit a block of at most maxBytes, and returns its size.
+func (d *download) admitBlock(ctx context.Context, maxBytes int) (int, error) {
+	d.service.activities.beginActivity(ReceivePacing)
+	defer d.service.activities.endActivity(ReceivePacing)
+	blockBytes, err := d.limit.admitBytes(ctx, maxBytes)
+	if err != nil {
+		return 0, err
+	}
+	return blockBytes, d.pacer.Wait(ctx, blockBytes)
+}
+
 // selectSizes returns the size of the next block, the most bytes between grant and
 // arrival, and the most between grant and write.
 func (d *download) selectSizes(c *connection, link *link) (blockBytes int, linkBytes, windowBytes uint64) {
 	rate, linkBytes := d.service.config.Budget.GetReceiveRate(d.request), link.getShareBytes()
-	blockBytes = pacing.SelectWriteBytes(d.pacer, int(min(linkBytes/minBlockBytes*minBlockBytes, maxBlockBytes)))
-	delay := time.Duration(c.roundTripNanoseconds.Load()) + windowSlack
+	blockBytes = pacing.SelectWriteBytes(d.pacer, int(min(linkBytes/minBlockBytes*minBlockBytes, maxBlockBytes,
+		cmp.Or(d.service.config.MaxBlockBytes, maxBlockBytes))))
+	delay := time.Duration(c.roundTripNanoseconds.Load()) + d.service.config.Budget.ScaleDuration(windowSlack)
 	totalBytes := min(windowFactor*rate*delay.Seconds(), float64(d.service.receiveMemoryBytes))
 	if d.request.Priority == clusterpb.Priority_PRIORITY_CUTOVER {
 		return blockBytes, uint64(totalBytes), uint64(totalBytes)
@@ -247,7 +281,7 @@ func (d *download) readBlocks(
 				return err
 			}
 			delay := c.recordArrival(expected.grantedAt, time.Duration(binary.BigEndian.Uint64(header)))
-			link.recordDelay(time.Now(), expected.sizeBytes, delay)
+			link.recordDelay(time.Now(), expected.sizeBytes, delay, d.service.config.Budget.ScaleDuration(maxQueueingDelay))
 			d.service.config.Budget.RecordReceiveDelay(delay, expected.sizeBytes)
 			_, err := io.ReadFull(c.reader, b.data)
 			return err

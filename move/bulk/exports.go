@@ -21,7 +21,8 @@ var errExportsClosed = errors.New("the node's exports are closed")
 // Exports builds a node's chunks and change batches and holds their files in memory, within a
 // budget. It is safe for concurrent use.
 type Exports struct {
-	closed chan struct{}
+	closed     chan struct{}
+	activities activityClock
 
 	// mutex guards the fields below and the files' fields.
 	mutex                     sync.Mutex
@@ -124,7 +125,9 @@ func (e *Exports) Export(
 	if err := e.reserveBytes(ctx, budget, int64(maxBytes), request.Priority); err != nil {
 		return nil, err
 	}
+	e.activities.beginActivity(SendExport)
 	response, buffer, err := buildExport(ctx, request, int(maxBytes), openView, pacer)
+	e.activities.endActivity(SendExport)
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

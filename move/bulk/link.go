@@ -23,8 +23,10 @@ type link struct {
 	// windowBytes bounds pendingBytes, the bytes that have been granted and have not arrived.
 	windowBytes, pendingBytes float64
 	downloadCount             int
-	// delayedSince is the arrival of the first of the latest blocks that were all above maxQueueingDelay, or zero.
+	// delayedSince is the arrival of the first of the latest blocks that were all above their maximum delay, or zero.
 	delayedSince time.Time
+	// oneWayDelay is that of the connections that carry only one file, each of which may never find the queue empty.
+	oneWayDelay recentMinimum
 }
 
 // getShareBytes returns the part of the window for one download.
@@ -40,11 +42,11 @@ func (l *link) addPendingBytes(byteCount int) {
 	l.pendingBytes += float64(byteCount)
 }
 
-// recordDelay takes the queueing delay of a pending block.
-func (l *link) recordDelay(now time.Time, blockBytes int, delay time.Duration) {
+// recordDelay takes the queueing delay of a pending block. maxDelay is maxQueueingDelay on the group's time scale.
+func (l *link) recordDelay(now time.Time, blockBytes int, delay, maxDelay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch share := float64(delay) / float64(maxQueueingDelay); {
+	switch share := float64(delay) / float64(maxDelay); {
 	case share <= 1:
 		l.delayedSince = time.Time{}
 		l.windowBytes += float64(blockBytes) * (1 - share) * maxWindowGrowth

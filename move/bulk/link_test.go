@@ -22,7 +22,7 @@ func runBottleneck(l *link, bytesPerSecond float64, roundTrip time.Duration) (de
 			l.addPendingBytes(blockBytes)
 		}
 		now = arrivals[0].arrivesAt
-		l.recordDelay(clockOrigin.Add(now), blockBytes, arrivals[0].delay)
+		l.recordDelay(clockOrigin.Add(now), blockBytes, arrivals[0].delay, maxQueueingDelay)
 		l.addPendingBytes(-blockBytes)
 		if now > duration/2 && now < duration {
 			deliveredShare += blockBytes / bytesPerSecond / (duration / 2).Seconds()
@@ -56,7 +56,7 @@ func TestStallsDoNotShrinkTheWindow(t *testing.T) {
 		// Every 50 ms, the blocks of the previous 40 ms arrive together.
 		offset := now % (50 * time.Millisecond)
 		delay := max(40*time.Millisecond-offset, 0)
-		l.recordDelay(clockOrigin.Add(now+delay), minBlockBytes, delay)
+		l.recordDelay(clockOrigin.Add(now+delay), minBlockBytes, delay, maxQueueingDelay)
 		if l.getShareBytes() < 1<<20 {
 			t.Fatalf("the window is %d bytes after %v; expected at least 1 MiB", l.getShareBytes(), now)
 		}

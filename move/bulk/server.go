@@ -69,17 +69,25 @@ func refuseRequest(connection stream, reason error) {
 
 // serveRequest sends one file, and calls onProgress after each block.
 func (s *Service) serveRequest(ctx context.Context, connection stream, onProgress func()) error {
+	return s.sendFile(ctx, connection, s.openRequestedFile, onProgress)
+}
+
+type fileOpener func(context.Context, *clusterpb.ReadFileRequest) (io.ReadCloser, error)
+
+func (s *Service) sendFile(ctx context.Context, connection stream, openFile fileOpener, onProgress func()) error {
 	request := &clusterpb.ReadFileRequest{}
 	if err := connection.readMessage(request); err != nil {
 		return err
 	}
 	onProgress()
-	file, err := s.openRequestedFile(ctx, request)
+	file, err := openFile(ctx, request)
 	if err != nil {
 		refuseRequest(connection, err)
 		return err
 	}
 	defer file.Close()
+	s.activities.beginActivity(SendReceiver)
+	defer s.activities.endActivity(SendReceiver)
 	if err := connection.writeMessage(&clusterpb.ReadFileResponse{AcceptsDelays: true}); err != nil {
 		return err
 	}
@@ -95,13 +103,15 @@ func (s *Service) serveRequest(ctx context.Context, connection stream, onProgres
 			return err
 		}
 		if delay != noDelay {
-			s.config.Budget.RecordSendDelay(delay)
+			s.config.Budget.RecordSendDelay(delay, blockBytes)
 		}
 		encoded := buffer[:blockHeaderBytes+blockBytes]
 		if _, err := io.ReadFull(file, encoded[blockHeaderBytes:]); err != nil {
 			return err
 		}
-		if err := pacer.Wait(ctx, blockBytes); err != nil {
+		s.activities.beginActivity(SendPacing)
+		err = pacer.Wait(ctx, blockBytes)
+		if s.activities.endActivity(SendPacing); err != nil {
 			return err
 		}
 		binary.BigEndian.PutUint64(encoded, uint64(time.Since(clockOrigin)))

@@ -16,11 +16,11 @@ import (
 
 // These divide Config.MemoryBytes. More than the maximums would stay unused by the transfers' windows.
 const (
-	chunkMemoryEighths, maxChunkMemoryBytes     = 6, 384 << 20
+	chunkMemoryEighths, maxChunkMemoryBytes     = 6, 320 << 20
 	changeMemoryEighths, maxChangeMemoryBytes   = 1, 64 << 20
 	receiveMemoryEighths, maxReceiveMemoryBytes = 1, 64 << 20
 	// The rest of the chunks' memory is reserved for forwarded files.
-	maxExportMemoryBytes = 320 << 20
+	maxExportMemoryBytes = 256 << 20
 )
 
 // Network makes the connections between nodes. It is where a host authenticates and encrypts them.
@@ -43,6 +43,8 @@ type Config struct {
 	Budget        *pacing.Budget
 	// MemoryBytes bounds the files that are held for other nodes, and the blocks that are not yet written.
 	MemoryBytes int64
+	// MaxBlockBytes, unless it is 0, lowers the size of the blocks that this service requests.
+	MaxBlockBytes uint64
 	// Descriptors bounds the open sockets and files.
 	Descriptors *semaphore.Weighted
 }
@@ -90,6 +92,8 @@ func (s *Service) Close() {
 func (s *Service) StageFile(
 	ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64,
 ) error {
+	s.activities.beginActivity(ReceiveSync)
+	defer s.activities.endActivity(ReceiveSync)
 	open := func() (io.ReadCloser, error) {
 		// The holder of an upload is also one of its receivers. Only a download obeys the operator's limit.
 		if request.Holder.Decode() == s.config.Address && request.MaxBytesPerSecond == 0 {
@@ -113,6 +117,9 @@ func (s *Service) StageFile(
 func (s *Service) LimitStagingRate(request *clusterpb.LimitStagingRateRequest) {
 	s.rateLimits.setRate(request.StoreId, request.MaxBytesPerSecond)
 }
+
+// GetActivityTimes returns the totals since the service was created.
+func (s *Service) GetActivityTimes() ActivityTimes { return s.activities.getTotals() }
 
 // GetCounters returns the totals so far.
 func (s *Service) GetCounters() Counters {

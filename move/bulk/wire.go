@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-	"net"
 	"sync"
 	"time"
 
@@ -53,17 +52,17 @@ func readGrant(reader io.Reader, remainingBytes uint64) (blockBytes int, delay t
 
 // stream is either end of a connection. One goroutine at a time may read, and one may write.
 type stream struct {
-	net.Conn
+	io.ReadWriteCloser
 	// reader has a small buffer, which reads of blocks bypass.
 	reader *bufio.Reader
 }
 
-func newStream(connection net.Conn) stream {
+func newStream(connection io.ReadWriteCloser) stream {
 	return stream{connection, bufio.NewReaderSize(connection, 256)}
 }
 
 func (s stream) writeMessage(message proto.Message) error {
-	buffered := bufio.NewWriter(s.Conn)
+	buffered := bufio.NewWriter(s)
 	if _, err := protodelim.MarshalTo(buffered, message); err != nil {
 		return err
 	}

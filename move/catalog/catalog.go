@@ -156,6 +156,10 @@ func (c *Catalog) dispatchCommand(index uint64, command *clusterpb.Command) (Eff
 		return Effect{}, c.setAtomicPrefix(kind.SetAtomicPrefix)
 	case *clusterpb.Command_AdjustDigest:
 		return c.adjustDigest(index, kind.AdjustDigest)
+	case *clusterpb.Command_MergePartitions:
+		return c.mergePartitions(index, kind.MergePartitions)
+	case *clusterpb.Command_ReleaseMergeSource:
+		return c.releaseMergeSource(kind.ReleaseMergeSource), nil
 	case *clusterpb.Command_PutMove:
 		return c.putMove(kind.PutMove)
 	case *clusterpb.Command_Freeze:

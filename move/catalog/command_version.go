@@ -9,7 +9,8 @@ import (
 // GetIntroducingVersion returns the lowest cluster version whose binaries know the kind of command and every field
 // that it sets. A kind that is not listed here is new. A new field of a listed kind needs a case of its own.
 func GetIntroducingVersion(command *clusterpb.Command) uint32 {
-	if namesControlStart(command) || namesRange(command) || hasProvisionalSummary(command) {
+	if namesControlStart(command) || namesRange(command) || hasProvisionalSummary(command) || namesCreation(command) ||
+		command.GetQuarantinePartition().GetIsIncoming() || command.GetApplyDirectoryOwnership().GetAbortsUndecidedMoves() {
 		return clusterpb.ClusterVersion5
 	}
 	switch command.GetKind().(type) {
@@ -46,6 +47,11 @@ func GetIntroducingVersion(command *clusterpb.Command) uint32 {
 	default:
 		return clusterpb.ClusterVersion5
 	}
+}
+
+func namesCreation(command *clusterpb.Command) bool {
+	return command.GetPutMove().GetCreationId() != 0 || command.GetAbortMove().GetSpec().GetCreationId() != 0 ||
+		command.GetBeginIncoming().GetCreationId() != 0
 }
 
 func hasProvisionalSummary(command *clusterpb.Command) bool {

@@ -15,7 +15,11 @@ import (
 //     also names the latest term that its sender knows, which precedes that of the group's next leader.
 //   - Each operation names the start that has allocated its ID, so an inventory also exposes an ID that was used twice.
 //
-// Start IDs are only compared for equality, so no clock orders them. See journal/control-starts.md.
+// Start IDs are only compared for equality, so no clock orders them. See journal/control-starts.md. Rebuilds are ordered: a
+// catalog that has adopted one never obeys a control group from before it. See journal/control-rebuild.md.
+
+// GetControlRebuildID returns the latest rebuild of the control group that the group has adopted, or 0.
+func (c *Catalog) GetControlRebuildID() uint64 { return c.state.ControlRebuildId }
 
 // checkSender returns a retryable refusal for a command that can be from an earlier start of the control group.
 func (c *Catalog) checkSender(command *clusterpb.Command) error {
@@ -27,7 +31,21 @@ func (c *Catalog) checkSender(command *clusterpb.Command) error {
 		return newStaleCommandRefusal("the command is from start %x of the control group, and the group has adopted start %x",
 			senderStartID, adoptedID)
 	}
+	if senderStartID == 0 && c.state.ControlRebuildId != 0 && isControlCommand(command) {
+		return newStaleCommandRefusal("the command names no start of the control group, which has been rebuilt")
+	}
 	return nil
+}
+
+// isControlCommand reports whether only the control group sends command, and does so without its start at cluster version 4.
+func isControlCommand(command *clusterpb.Command) bool {
+	switch command.GetKind().(type) {
+	case *clusterpb.Command_CreatePartition, *clusterpb.Command_DropPartition, *clusterpb.Command_PutMove,
+		*clusterpb.Command_RevokeIncoming, *clusterpb.Command_ApplyDirectoryOwnership, *clusterpb.Command_QuarantinePartition,
+		*clusterpb.Command_ForgetNames, *clusterpb.Command_UpdateRegistry:
+		return true
+	}
+	return false
 }
 
 func newStaleCommandRefusal(format string, arguments ...any) error {
@@ -41,10 +59,12 @@ func (c *Catalog) adoptControlStart(command *clusterpb.AdoptControlStart) error 
 	switch adoptedID := c.state.ControlStartId; {
 	case command.GetStartId() == 0:
 		return messagepb.NewInvalid("start_id is 0")
+	case command.RebuildId < c.state.ControlRebuildId:
+		return newStaleCommandRefusal("rebuild_id is %x, and the group has adopted rebuild %x", command.RebuildId, c.state.ControlRebuildId)
 	case adoptedID != command.PreviousStartId && adoptedID != command.StartId:
 		return newStaleCommandRefusal("previous_start_id is %x, and the group has adopted start %x", command.PreviousStartId, adoptedID)
 	}
-	c.state.ControlStartId = command.StartId
+	c.state.ControlStartId, c.state.ControlRebuildId = command.StartId, command.RebuildId
 	return nil
 }
 
@@ -64,6 +84,8 @@ func getOrigin(command *clusterpb.Command) (operationID, startID uint64) {
 		return kind.DropPartition.GetId(), kind.DropPartition.GetOriginStartId()
 	case *clusterpb.Command_SplitPartition:
 		return kind.SplitPartition.GetId(), kind.SplitPartition.GetOriginStartId()
+	case *clusterpb.Command_MergePartitions:
+		return kind.MergePartitions.GetId(), kind.MergePartitions.GetOriginStartId()
 	case *clusterpb.Command_PutMove:
 		return kind.PutMove.GetId(), kind.PutMove.GetOriginStartId()
 	case *clusterpb.Command_AbortMove:

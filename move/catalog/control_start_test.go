@@ -26,3 +26,21 @@ func TestCommandFromAnotherStartOrAnEarlierTermIsRefused(t *testing.T) {
 	creation.MaxTerm = 3
 	c.requireAccepted(creation)
 }
+
+func TestRebuildExcludesEveryEarlierControlGroup(t *testing.T) {
+	c := newTestCatalog(t)
+	c.requireAccepted(clusterpb.NewSetClusterVersion(clusterpb.ClusterVersion5))
+	newAdoption := func(previousID, id, rebuildID uint64) *command {
+		return &command{Kind: &clusterpb.Command_AdoptControlStart{
+			AdoptControlStart: &clusterpb.AdoptControlStart{PreviousStartId: previousID, StartId: id, RebuildId: rebuildID},
+		}}
+	}
+	c.requireAccepted(newAdoption(0, 8, 2))
+	c.requireRefused(messagepb.Refusal_REASON_UNAVAILABLE, newAdoption(8, 7, 0))
+	c.requireRefused(messagepb.Refusal_REASON_UNAVAILABLE, newAdoption(8, 7, 1))
+	creation := newCreate("late", 100)
+	c.requireRefused(messagepb.Refusal_REASON_UNAVAILABLE, creation)
+	c.requireAccepted(newAdoption(8, 9, 2))
+	creation.ControlStartId = 9
+	c.requireAccepted(creation)
+}

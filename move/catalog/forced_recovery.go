@@ -69,6 +69,11 @@ func (c *Catalog) applyDirectoryOwnership(command *clusterpb.ApplyDirectoryOwner
 		}
 		c.releaseUnownedPartitions(command)
 	}
+	for _, move := range c.state.Moves {
+		if command.GetAbortsUndecidedMoves() && move.Decision == Undecided && c.isCoveredByOwnership(command, move.Spec.Partition) {
+			c.abortUndecidedMove(move, ForcedRecoveryAbortReason)
+		}
+	}
 	if command.GetRestoreCount() > c.state.RestoreCount {
 		c.state.SuspendedPartitions = slices.Sorted(slices.Values(command.SuspendedPartitions))
 	}

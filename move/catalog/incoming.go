@@ -75,7 +75,7 @@ func (c *Catalog) installIncomingStore(storeID uint64, command *clusterpb.BeginI
 		}
 	}
 	effect := c.installStore(command.Partition, record)
-	c.state.Stores[storeID].Range = proto.CloneOf(command.Range)
+	c.state.Stores[storeID].Range, c.state.Stores[storeID].CreationId = proto.CloneOf(command.Range), command.CreationId
 	return effect
 }
 

@@ -8,7 +8,7 @@ import (
 
 // checkInvariants returns an error unless state has the properties that Apply relies on and keeps.
 func checkInvariants(state *clusterpb.Catalog) error {
-	// Each store belongs to one partition record, or to one committed move that has not released it.
+	// Each store belongs to one partition record, or to one committed move or merge that has not released it.
 	// Only a reverse move shares its store, with the move that it reverses.
 	users := map[uint64][]string{}
 	for name, record := range state.Partitions {
@@ -27,6 +27,11 @@ func checkInvariants(state *clusterpb.Catalog) error {
 		}
 		if move.Decision == Committed && !move.Finished {
 			users[move.StoreId] = append(users[move.StoreId], move.Spec.Partition)
+		}
+	}
+	for id, store := range state.Stores {
+		if store.GetMergeSource() != nil {
+			users[id] = append(users[id], store.Partition)
 		}
 	}
 	for id, names := range users {

@@ -20,6 +20,7 @@ func (c *Catalog) GetInventory() *messagepb.GroupInventory {
 		IncomingMoveIds:       map[string]uint64{},
 		SuspendedPartitions:   slices.Clone(c.state.SuspendedPartitions),
 		ControlStartId:        c.state.ControlStartId,
+		ControlRebuildId:      c.state.ControlRebuildId,
 		LastTerm:              c.GetLastTerm(),
 		LatestOrigin:          c.state.LatestOrigin,
 		Registry:              c.getRegistryWithoutGroups(),
@@ -53,6 +54,13 @@ func (c *Catalog) ReportInventory(request *clusterpb.GetGroupStatusRequest) *mes
 	inventory := c.GetInventory()
 	if request.ListsOwnedPartitions {
 		c.AddInventoryDetails(inventory)
+	}
+	if request.IncludesCatalog {
+		// If the encoding fails, the field is empty, which Decode refuses.
+		inventory.EncodedCatalog, _ = proto.Marshal(&clusterpb.Catalog{
+			FormatVersion: c.state.FormatVersion, ClusterVersion: c.state.ClusterVersion, EndedThroughId: c.state.EndedThroughId,
+			Partitions: c.state.Partitions, Stores: c.state.Stores, Moves: c.state.Moves,
+		})
 	}
 	if groups := c.state.Registry.GetDataGroups(); !request.OmitsRegistryGroups && len(groups) > 0 {
 		if inventory.Registry.DataGroups = maps.Clone(groups); !request.ListsOwnedPartitions {

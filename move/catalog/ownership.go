@@ -43,6 +43,8 @@ func (c *Catalog) ResolveRead(name string) (Ownership, error) {
 		route := newRedirectRoute(record)
 		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, route,
 			"partition %q moved to group %d", name, route.Group)
+	case c.isMergedHere(record):
+		return Ownership{}, newMergedRefusal(name)
 	default:
 		return Ownership{}, messagepb.NewRefusal(messagepb.Refusal_REASON_MOVED, nil,
 			"this group does not own partition %q", name)
@@ -64,7 +66,7 @@ func IsAwaitingActivation(record *clusterpb.PartitionRecord) bool {
 func (c *Catalog) ConfirmRead(name string, owned Ownership) error {
 	current, err := c.ResolveRead(name)
 	if err == nil && (current.StoreID != owned.StoreID || current.Epoch != owned.Epoch) {
-		return messagepb.NewUnavailable("partition %q moved or was split during the read", name)
+		return messagepb.NewUnavailable("partition %q moved, or was split or merged, during the read", name)
 	}
 	return cmp.Or(c.checkNotSuspended(name), err)
 }

@@ -41,6 +41,29 @@ func IsCommittedAs(move *clusterpb.OutgoingMove, activate *clusterpb.Activate) b
 	return move.GetDecision() == Committed && move.Attempt == activate.GetAttempt() && proto.Equal(move.Summary, activate.GetSummary())
 }
 
+// IsAbortLate reports whether move id is aborted, and its partition has left this group since. The group then cannot know
+// that the destination's copy is not the last one.
+func (c *Catalog) IsAbortLate(id uint64) bool {
+	move := c.state.Moves[id]
+	return move.GetDecision() == Aborted && !IsOwned(c.state.Partitions[move.Spec.Partition])
+}
+
+// NewLateAbort returns nil unless command delivers such an abort. The result replaces command: it ends the move, and
+// leaves the copy to the control group. Only a destination that has activated the move rejects it.
+func (c *Catalog) NewLateAbort(command *clusterpb.Command) *clusterpb.Command {
+	discard := command.GetDiscardIncoming()
+	if !c.IsAbortLate(discard.GetMoveId()) {
+		return nil
+	}
+	revocation := &clusterpb.Command{Kind: &clusterpb.Command_RevokeIncoming{
+		RevokeIncoming: &clusterpb.RevokeIncoming{MoveId: discard.MoveId, Partition: discard.Partition, PreventsActivation: true},
+	}}
+	if c.state.ControlRebuildId != 0 {
+		revocation.ControlStartId = c.state.ControlStartId
+	}
+	return revocation
+}
+
 func newUnpreparedRefusal(moveID uint64) error {
 	return messagepb.NewInvalid("move %d is not prepared at the destination", moveID)
 }

@@ -8,13 +8,16 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// quarantinePartition applies command if the group owns the partition through command.OperationId.
+// quarantinePartition applies command if the group owns or, with IsIncoming, receives the partition through command.OperationId.
 func (c *Catalog) quarantinePartition(command *clusterpb.QuarantinePartition) {
 	record, id := c.state.Partitions[command.GetPartition()], command.GetOperationId()
-	if !IsOwned(record) || getOwningOperationID(record) != id {
-		return
+	isSelected := IsOwned(record)
+	if command.GetIsIncoming() {
+		isSelected = record.GetState() == Incoming && !record.Incoming.IsQuarantined
 	}
-	c.quarantineStore(command)
+	if isSelected && getOwningOperationID(record) == id {
+		c.quarantineStore(command)
+	}
 }
 
 // quarantineStore turns the group's copy of a partition into that of a revoked move without a source. The group then

@@ -20,6 +20,9 @@ const maxAncestorCount = 8
 func (c *Catalog) splitPartition(index uint64, command *clusterpb.SplitPartition) (Effect, error) {
 	if upper := c.state.Stores[command.GetId()]; len(upper.GetSplits().GetAncestors()) > 0 &&
 		upper.Partition == command.UpperPartition && bytes.Equal(upper.Range.GetBounds().GetStartKey(), command.Key) {
+		if upper.MergeSource != nil {
+			return Effect{}, messagepb.NewUnavailable("store %d is the source of a merge", command.Id)
+		}
 		return Effect{StoreID: command.Id}, nil
 	}
 	if err := c.checkSplit(command); err != nil {
@@ -31,7 +34,8 @@ func (c *Catalog) splitPartition(index uint64, command *clusterpb.SplitPartition
 	record.State, record.OutgoingMoveId, record.FenceIndex = Serving, 0, index
 	record.Epoch++
 	c.state.Partitions[command.UpperPartition] = &clusterpb.PartitionRecord{
-		State: Serving, StoreId: command.Id, Epoch: record.Epoch, HighestId: command.Id, FenceIndex: index,
+		State: Serving, StoreId: command.Id, Epoch: record.Epoch, FenceIndex: index,
+		HighestId: max(command.Id, c.state.Partitions[command.UpperPartition].GetHighestId()),
 	}
 	if names := c.state.SuspendedPartitions; slices.Contains(names, command.Partition) {
 		c.state.SuspendedPartitions = slices.Compact(slices.Sorted(slices.Values(append(names, command.UpperPartition))))
@@ -47,12 +51,14 @@ func (c *Catalog) checkSplit(command *clusterpb.SplitPartition) error {
 	name, upper := command.GetPartition(), c.state.Partitions[command.GetUpperPartition()]
 	record := c.state.Partitions[name]
 	declared := c.state.Stores[record.GetStoreId()].GetRange()
+	// The directory can lack a merge that restored disks have. Such a replay names that merge or a later operation.
+	revertsMerge := command.IsReplay && command.ParentOperationId > command.Id && command.ParentOperationId >= upper.GetHighestId()
 	switch bounds := declared.GetBounds(); {
 	case !IsOwned(record):
 		return messagepb.NewInvalid("this group does not own partition %q", name)
 	case command.ParentOperationId != 0 && command.ParentOperationId != getOwningOperationID(record):
 		return messagepb.NewInvalid("this group does not own partition %q through operation %d", name, command.ParentOperationId)
-	case command.Id <= upper.GetHighestId() || !command.IsReplay && command.Id <= c.getHighestID(command.UpperPartition):
+	case command.Id <= upper.GetHighestId() && !revertsMerge || !command.IsReplay && command.Id <= c.getHighestID(command.UpperPartition):
 		return messagepb.NewInvalid("split %d of partition %q has ended", command.Id, name)
 	case command.UpperPartition == "" || upper.GetState() != Absent || c.state.Stores[command.Id] != nil:
 		return messagepb.NewInvalid("upper_partition %q or store %d is not vacant", command.UpperPartition, command.Id)

@@ -1,8 +1,8 @@
-// Package division makes the provisional digests that splits leave exact.
+// Package division has the pure state machines that precede and follow a split or a merge. transfer.Run drives them.
 //
-// A Divider runs on a group's leader. In each digest group it has two replicas scan the smallest store, and proposes
-// their correction once they agree. It keeps no durable state, and the catalog rejects an outdated correction. It is a
-// pure state machine, which transfer.Run drives.
+// A Preparer runs before the command. A Divider runs on a group's leader afterwards. In each digest group it has two replicas
+// scan the smallest store, and proposes their correction once they agree. It also releases the sources of merges. It keeps
+// no durable state, and the catalog rejects an outdated correction.
 package division
 
 import (
@@ -41,6 +41,8 @@ type Divider struct {
 	abandonedAt map[uint64]time.Time
 	// laggingSince is zero unless a local copy has yet to apply a command that changes its provisional digest.
 	laggingSince time.Time
+	// releases has an element for each source of a merge, by store ID.
+	releases map[uint64]*release
 }
 
 type scan struct {
@@ -59,11 +61,13 @@ type replica struct {
 
 // New returns a divider that proposes to the local node at address.
 func New(calls *transfer.Calls, address clusterpb.PeerAddress) *Divider {
-	return &Divider{calls: calls, address: address, scans: map[uint64]*scan{}, abandonedAt: map[uint64]time.Time{}}
+	return &Divider{
+		calls: calls, address: address, scans: map[uint64]*scan{}, abandonedAt: map[uint64]time.Time{}, releases: map[uint64]*release{},
+	}
 }
 
 // Step takes the local catalog, the group's nodes, and a function that returns the local state of a store, or nil. It
-// returns true once no digest is provisional.
+// returns true once the catalog needs no divider.
 func (d *Divider) Step(
 	current *catalog.Catalog, group *clusterpb.GroupAddress, getState func(storeID uint64) *clusterpb.StoreState,
 ) (isDone bool) {
@@ -96,7 +100,8 @@ func (d *Divider) Step(
 			running.proposalID = transfer.StartCall(d.calls, d.address, command, callTimeout, func(*clusterpb.ProposeResponse, error) {})
 		}
 	}
-	return len(groupIDs) == 0
+	d.stepReleases(current, group)
+	return !current.NeedsDivider()
 }
 
 // selectStores returns the smallest store of each digest group that has no scan. It first gives the local copies

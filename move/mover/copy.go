@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,9 +12,9 @@ import (
 
 const (
 	// Without a backlog, change batches are rare while chunks remain, so that hot keys coalesce and
-	// the incoming store flushes few small tables.
-	copyChangesInterval = 2 * time.Second
-	holdChangesInterval = 200 * time.Millisecond
+	// the incoming store flushes few small tables. Each move's interval is longer by up to copyChangesSpread.
+	copyChangesInterval, copyChangesSpread = 2 * time.Second, 500 * time.Millisecond
+	holdChangesInterval                    = 200 * time.Millisecond
 	// overlapChangesInterval is the least time between the starts of batches that overlap.
 	overlapChangesInterval = 40 * time.Millisecond
 )
@@ -47,8 +48,23 @@ func (m *Mover) stepCopy() {
 		m.stepCatchUp()
 		return
 	}
-	m.startChanges(copyChangesInterval)
-	m.fillWindow(m.getCopiedAndTotalBytes)
+	m.startChanges(m.selectCopyChangesInterval())
+	m.fillWindow(m.sources.GetNewestReport().GetStoredBytes(), m.getCopiedAndTotalBytes)
+}
+
+// selectCopyChangesInterval returns the time between change batches while chunks remain. What is written in that time is
+// left for the catch-up, so it is at most the time in which the writes fill a batch.
+func (m *Mover) selectCopyChangesInterval() time.Duration {
+	if m.session.HasStartedEveryRange() && m.session.GetExportedChunkBytes() > transfer.MaxUncommittedChunks*transfer.ChunkBytes {
+		return overlapChangesInterval
+	}
+	writtenBytesPerSecond := max(m.sources.GetNewestReport().GetWrittenBytesPerSecond(), 1)
+	fillDuration := time.Duration(transfer.MaxChangeFileBytes * uint64(time.Second) / writtenBytesPerSecond)
+	// Moves that start together would otherwise apply their batches together. Multiples of the golden ratio spread out
+	// consecutive IDs.
+	_, position := math.Modf(float64(m.move.Spec.Id) * math.Phi)
+	maxInterval := copyChangesInterval + time.Duration(position*float64(copyChangesSpread))
+	return min(max(fillDuration, overlapChangesInterval), maxInterval)
 }
 
 // stepWindow advances the items in flight. It returns false until the checkpoint is known.

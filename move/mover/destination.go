@@ -182,12 +182,18 @@ func (d *destination) isActivated() bool {
 	return record.GetIncoming().GetId() == d.moveID && record.State != catalog.Incoming
 }
 
+// isActivatedByEveryReplica reports whether each member has a copy that includes all of the move.
+func (d *destination) isActivatedByEveryReplica() bool {
+	return d.isActivated() && !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
+		return !d.hasApplied(d.watcher.Find(member.NodeId), d.latest.Partition.Incoming.ActivatedIndex)
+	})
+}
+
 // isReadBackByEveryReplica reports whether each member has a copy that includes all of the move, and has read that
 // copy back from its disk intact.
 func (d *destination) isReadBackByEveryReplica() bool {
-	return d.isActivated() && !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
-		replica, activatedIndex := d.watcher.Find(member.NodeId), d.latest.Partition.Incoming.ActivatedIndex
-		return !d.hasApplied(replica, activatedIndex) || replica.Report.ReadBackIndex < activatedIndex
+	return d.isActivatedByEveryReplica() && !slices.ContainsFunc(d.latest.Members, func(member *clusterpb.Member) bool {
+		return d.watcher.Find(member.NodeId).Report.ReadBackIndex < d.latest.Partition.Incoming.ActivatedIndex
 	})
 }
 

@@ -21,6 +21,8 @@ import (
 const (
 	sourceWatchInterval = 100 * time.Millisecond
 	idleWatchInterval   = 250 * time.Millisecond
+	// For up to activationWatchTime after a cutover, the destination is watched without an interval.
+	activationWatchTime = time.Second
 	// A copy that only waits for the end of its retention can do so for days, beside hundreds of others.
 	keptStepInterval, keptWatchInterval = time.Second, 5 * time.Second
 )
@@ -180,6 +182,7 @@ func getRequiredBytes(source *clusterpb.StoreReport) uint64 {
 func (m *Mover) proposeBeginIncoming(begin *clusterpb.BeginIncoming) {
 	begin.MoveId, begin.Partition, begin.Source, begin.Epoch = m.move.Spec.Id, m.move.Spec.Partition, m.sourceGroup, m.move.Epoch
 	begin.PreservesPreviousMove, begin.PreservesKeptCopy, begin.OriginStartId = true, true, m.move.Spec.OriginStartId
+	begin.CreationId = m.move.Spec.CreationId
 	// A source replica that has yet to apply a split must export nothing.
 	begin.Range, begin.StartIndex = m.move.Range, max(begin.StartIndex, m.move.StartIndex)
 	command := &clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: begin}}
@@ -228,7 +231,10 @@ func (m *Mover) stepDecided() {
 
 // stepRetained releases the copy of a completed move, or else records what its retention requires of each group.
 func (m *Mover) stepRetained() {
-	m.destination.watcher.Interval = idleWatchInterval
+	// The move's status shows each replica's activation without a delay.
+	if m.calls.Now.Sub(m.destination.deliveredAt) > activationWatchTime || m.destination.isActivatedByEveryReplica() {
+		m.destination.watcher.Interval = idleWatchInterval
+	}
 	spec, deadline, isReadBack := m.move.Spec, getKeepDeadline(m.move), m.destination.isReadBackByEveryReplica()
 	isSuperseded := m.destination.isMoveSuperseded()
 	if !m.destination.areDerivedStoresReadBack() {

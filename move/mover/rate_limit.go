@@ -66,17 +66,21 @@ func (w *window) chargeRateLimit(item *transfer.Item) {
 	}
 }
 
-// startChunks starts as many chunks as the window and the operator's rate limit allow.
-func (w *window) startChunks() {
-	maxChunkCount := uint64(math.MaxUint64)
+// startChunks starts as many chunks as the window and the operator's rate limit allow. storedBytes is the size of
+// the partition, or 0 if the size of chunks is fixed.
+func (w *window) startChunks(storedBytes uint64) {
+	maxChunkCount, maxChunkBytes := uint64(math.MaxUint64), w.config.MaxChunkBytes
 	if maxRate := w.move.Spec.Options.GetMaxRate(); maxRate > 0 {
 		if w.config.LogChunkCount > 0 && w.hasInlineDebt() {
 			return
 		}
 		maxChunkCount = minLimitedChunks + maxRate/cmp.Or(w.config.MaxChunkBytes, transfer.ChunkBytes)
+	} else {
+		maxChunkBytes = selectMaxChunkBytes(storedBytes, w.session.GetExportedChunkBytes(), maxChunkBytes)
 	}
-	for uint64(w.session.CountChunks()) < maxChunkCount && w.countUncommittedChunks() < cmp.Or(w.config.LogChunkCount, maxUncommittedChunks) &&
-		w.session.StartChunk(keyrange.NewFull(), w.config.MaxChunkBytes) != nil {
+	maxUncommittedCount := cmp.Or(w.config.LogChunkCount, w.session.SelectUncommittedChunkCount())
+	for uint64(w.session.CountChunks()) < maxChunkCount && w.countUncommittedChunks() < maxUncommittedCount &&
+		w.session.StartChunk(keyrange.NewFull(), maxChunkBytes) != nil {
 	}
 }
 

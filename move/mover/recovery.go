@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// lostFileTimeout is how long every replica may be blocked before the move aborts.
-	lostFileTimeout = time.Minute
 	// restartDelay is how long a restart of the copy waits for a source replica that is down, whose change
 	// index may make it unnecessary.
 	restartDelay = time.Minute
@@ -122,29 +120,4 @@ func (m *Mover) detectLostFile() {
 	if m.isEveryReplicaBlocked() {
 		m.abandonStore("no replica of group %d has been able to apply the move for %s: a staged file is lost, or a table is damaged", m.move.Spec.Destination.Id, lostFileTimeout)
 	}
-}
-
-// isEveryReplicaBlocked reports whether no replica has been able to advance for lostFileTimeout.
-func (w *window) isEveryReplicaBlocked() bool {
-	// A replica that is down is not waited for: one that was wiped cannot rejoin while the others lag.
-	canProgress := func(replica *transfer.WatchedReplica) bool {
-		if replica.GetState() == nil {
-			return false
-		}
-		// A table that stays damaged stops a change batch, or the rescan that the cutover waits for.
-		if replica.Report.HasDamagedTable {
-			return replica.Report.IsRestoring && !replica.Report.IsDisputed // A disputed copy attempts no restore.
-		}
-		return !replica.Report.WaitingForFile
-	}
-	switch {
-	case slices.ContainsFunc(w.destination.watcher.Replicas, canProgress),
-		!w.destination.hasMajority(func(replica *transfer.WatchedReplica) bool { return replica.IsLive }):
-		w.copy.allBlockedSince = time.Time{}
-	case w.copy.allBlockedSince.IsZero():
-		w.copy.allBlockedSince = w.calls.Now
-	default:
-		return w.calls.Now.Sub(w.copy.allBlockedSince) > lostFileTimeout
-	}
-	return false
 }

@@ -69,7 +69,7 @@ func (r *Restorer) stepChunks(totalBytes uint64) (isDone bool) {
 		})
 	}
 	if r.waitReason = r.findCopyWaitReason(); r.waitReason == "" {
-		r.fillWindow(func() (uint64, uint64) {
+		r.fillWindow(0, func() (uint64, uint64) {
 			copiedBytes := r.getCopiedBytes()
 			return copiedBytes, max(totalBytes, copiedBytes)
 		})

@@ -18,6 +18,8 @@ type IncomingCopy struct {
 	StoreID uint64
 	// Coverage is the key ranges that have arrived. It must not be modified.
 	Coverage keyrange.Set
+	// IsEnding is true once all other ranges are in flight. The cutover then waits for any delay of the warming.
+	IsEnding bool
 }
 
 // FindCopyToWarm returns the copy on the destination's leader while the move is heading for a cutover, or else nil.
@@ -36,6 +38,7 @@ func (m *Mover) FindCopyToWarm() *IncomingCopy {
 		Address:  leader.Address,
 		StoreID:  report.Partition.StoreId,
 		Coverage: report.State.Coverage,
+		IsEnding: m.session != nil && m.session.HasStartedEveryRange(),
 	}
 }
 

@@ -19,9 +19,6 @@ const (
 	// that is nearly done, for at most repairPause in each repairPausePeriod.
 	repairPause       = 5 * time.Second
 	repairPausePeriod = 20 * time.Second
-	// maxUncommittedChunks bounds what the next mover exports again. The rest of the session's window is for committed
-	// chunks that a replica is still downloading or applying.
-	maxUncommittedChunks = 8
 	// A command of this size takes no more chunks. One inline record can add MaxValueBytes.
 	maxIngestBytes = 8 << 20
 )
@@ -121,16 +118,19 @@ func (w *window) stepSession(
 		WrittenBytesPerSecond: writtenBytesPerSecond,
 	}
 	w.session.Forwarders, w.session.LowPriorityExporter = w.destination.listForwarders(), lowPriorityExporter
+	if leader := w.destination.getLeader(); leader != nil {
+		w.session.PreferredForwarder = leader.Address
+	}
 	w.stepRateLimit()
 	w.session.Step(position, exporters, w.listReceivers())
 	w.proposeStagedItems()
 }
 
-// fillWindow starts chunks, unless a repair or a measurement of the rate needs a pause.
-func (w *window) fillWindow(getCopiedAndTotalBytes func() (copiedBytes, totalBytes uint64)) {
+// fillWindow starts chunks, unless a repair or a measurement of the rate needs a pause. storedBytes is as in startChunks.
+func (w *window) fillWindow(storedBytes uint64, getCopiedAndTotalBytes func() (copiedBytes, totalBytes uint64)) {
 	if w.waitReason = w.pauseForRepair(); w.waitReason == "" {
 		if !w.copy.windowBlock.isDraining() {
-			w.startChunks()
+			w.startChunks(storedBytes)
 		}
 		w.excludeWindowBlockers(getCopiedAndTotalBytes())
 	}

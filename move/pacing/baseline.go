@@ -9,7 +9,7 @@ import (
 const (
 	// A request is slow if it fails, or takes over slowRatio times the baseline's p99.
 	slowRatio = 1.7
-	// clientDelayMs stands for the part of a client's latency that the node cannot see and bulk work does not change.
+	// clientDelayMs is the least that counts for the part of a client's latency that the node cannot see and bulk work does not change.
 	clientDelayMs = 1
 	// A baseline has at most maxBaselineWindows. Beyond minBaselineWindows, none is older than baselineLifetimeTicks.
 	minBaselineWindows, maxBaselineWindows, baselineLifetimeTicks = 8, 80, 900
@@ -34,11 +34,13 @@ type baselineWindow struct {
 
 // baselineSummary has latencies in milliseconds, with clientDelayMs added.
 type baselineSummary struct {
-	p90, p99, failureShare float64
+	p50, p90, p99, failureShare float64
 	// slowness is the mean of measureSlowness for the latest recentWindowCount, without the slowest.
 	slowness float64
-	// stallCount of the windowCount windows have a stall. stalledShare is the share of all requests that are stalled.
-	windowCount, stallCount, stalledShare float64
+	// slowWindowCount of those windows are slow.
+	slowWindowCount int
+	// stallCount of the windowCount windows have a stall. debtShare of all requests exceed debtRatio, and stalledShare are stalled.
+	windowCount, stallCount, debtShare, stalledShare float64
 }
 
 func (b *baseline) addWindow(tick int64, requests histogram.Histogram) {
@@ -61,6 +63,7 @@ func (b *baseline) getSummary() baselineSummary {
 		latest := &b.windows[len(b.windows)-1].requests
 		shift := max(getSuccessQuantile(latest, 0.5)-getSuccessQuantile(&all, 0.5), 0)
 		b.summary = &baselineSummary{
+			p50: getSuccessQuantile(&all, 0.5) + shift,
 			p90: max(getSuccessQuantile(&all, 0.9), getSuccessQuantile(&all, 0.5)+shift),
 			p99: max(getSuccessQuantile(&all, 0.99), getSuccessQuantile(&all, 0.9)+shift),
 			failureShare: max(float64(all.FailureCount)/float64(all.GetCount()),
@@ -69,13 +72,16 @@ func (b *baseline) getSummary() baselineSummary {
 		var sum, highest float64
 		for _, window := range b.windows[max(len(b.windows)-recentWindowCount, 0):] {
 			slowness := b.summary.measureSlowness(&window.requests)
-			sum, highest = sum+slowness, max(highest, slowness)
+			if sum, highest = sum+slowness, max(highest, slowness); slowness >= minSlowWindowSlowness {
+				b.summary.slowWindowCount++
+			}
 		}
 		for _, window := range b.windows {
 			if b.summary.windowCount++; b.summary.hasStall(&window.requests) {
 				b.summary.stallCount++
 			}
 		}
+		b.summary.debtShare = max(b.summary.countSlow(&all, debtRatio), 0) / float64(all.GetCount())
 		b.summary.stalledShare = max(b.summary.countSlow(&all, stalledRatio), 0) / float64(all.GetCount())
 		b.summary.slowness = (sum - highest) / recentWindowCount
 	}

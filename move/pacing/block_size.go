@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// While the guard holds the rate far below the device's, a block holds at most guardedBlockDuration of that rate.
-	guardedBlockDuration = 2500 * time.Microsecond
+	// A device that the guard keeps from saturating has a limit far above its capacity. A block's size therefore assumes
+	// at most guardedCapacityFactor times the guard's limit.
+	guardedCapacityFactor = 1.3
 	// A disk with a high latency for each write needs larger ones to reach its capacity with diskSlotCount. A write
 	// holds soleWriteShare of that latency. The share is below 1, so a latency that grows with the size does not raise it.
 	soleWriteShare = 0.7
@@ -18,7 +19,7 @@ const (
 // selectBlockBytes returns a multiple of blockUnitBytes that holds about duration of deviceLimit. Both limits are in
 // bytes per second, and guardLimit may be +Inf.
 func selectBlockBytes(deviceLimit, guardLimit float64, duration time.Duration) int {
-	sizeBytes := min(deviceLimit*duration.Seconds(), guardLimit*guardedBlockDuration.Seconds(), math.MaxInt32)
+	sizeBytes := min(min(deviceLimit, guardedCapacityFactor*guardLimit)*duration.Seconds(), math.MaxInt32)
 	return max(int(math.Round(sizeBytes/blockUnitBytes)), 1) * blockUnitBytes
 }
 

@@ -27,11 +27,11 @@ const (
 type bucket struct {
 	// blockBytes is the size of a block or a write, or 0 for any.
 	blockBytes atomic.Int64
-	// burst is the credit that the bucket keeps while it is idle.
-	burst time.Duration
 
 	mutex          sync.Mutex
 	bytesPerSecond float64
+	// burst is the credit that the bucket keeps while it is idle.
+	burst time.Duration
 	// nextAt is when the bytes admitted so far are within the rate.
 	nextAt time.Time
 	// resumeAt is the end of the latest pause.
@@ -46,6 +46,9 @@ type bucket struct {
 	dueAt map[uint64]time.Time
 	// admittedBytes counts since the last takeUsage.
 	admittedBytes int
+	// waitTime is the time with a waiter from the last takeWaitTime until waitCountedAt.
+	waitTime      time.Duration
+	waitCountedAt time.Time
 }
 
 // stream is the Pacer of one file, export or scan.
@@ -100,6 +103,7 @@ func (s *stream) Wait(ctx context.Context, byteCount int) error {
 	b := s.bucket
 	queued := &waiter{stream: s, byteCount: byteCount, arrivedAt: time.Now(), admitted: make(chan struct{})}
 	b.mutex.Lock()
+	b.countWaitTimeLocked()
 	b.waiters = append(b.waiters, queued)
 	b.admitWaitersLocked()
 	b.mutex.Unlock()
@@ -113,7 +117,26 @@ func (s *stream) Wait(ctx context.Context, byteCount int) error {
 	return ctx.Err()
 }
 
+// countWaitTimeLocked precedes each change of waiters.
+func (b *bucket) countWaitTimeLocked() {
+	now := time.Now()
+	if len(b.waiters) > 0 && now.After(b.resumeAt) {
+		b.waitTime += min(now.Sub(b.waitCountedAt), now.Sub(b.resumeAt))
+	}
+	b.waitCountedAt = now
+}
+
+// takeWaitTime returns the time since the previous call in which the bucket had a waiter and was not paused.
+func (b *bucket) takeWaitTime() (waitTime time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.countWaitTimeLocked()
+	waitTime, b.waitTime = b.waitTime, 0
+	return waitTime
+}
+
 func (b *bucket) removeWaiterLocked(removed *waiter) {
+	b.countWaitTimeLocked()
 	b.waiters = slices.DeleteFunc(b.waiters, func(other *waiter) bool { return other == removed })
 }
 
@@ -197,6 +220,12 @@ func (b *bucket) getRate() float64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.bytesPerSecond
+}
+
+func (b *bucket) setBurst(burst time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.burst = burst
 }
 
 func (b *bucket) setRate(bytesPerSecond float64) {

@@ -28,6 +28,8 @@ const (
 	receiveHeadroom = 1.1
 	// A limit counts as what sets the rate from limitingShare of it.
 	limitingShare = 0.85
+	// A longer round trip of the clients counts as maxClientRoundTrip, which bounds the harm to a near client with few requests.
+	maxClientRoundTrip = 5 * time.Millisecond
 	// logTicks is the interval of the debug log's line with all limits.
 	logTicks = 5
 	// During bulk work, Run wakes every heartbeatInterval. A delay of minProcessStall shows that the process has stalled.
@@ -64,15 +66,17 @@ type Budget struct {
 	disk                           *diskQueue
 	readStalls                     stallMeter
 	sendDelays, receiveDelays      delayMeter
-	// cpuSlots has an element for each scan that is running.
-	cpuSlots             chan struct{}
-	deletion, compaction *bucket
+	cpuSlots                       *cpuSlots
+	deletion, compaction           *bucket
+	timeScale                      timeScale
 
-	// latencyMutex guards clock, input and measuredPause. It is ordered after mutex.
+	// latencyMutex guards the fields up to mutex. It is ordered after mutex.
 	latencyMutex  sync.Mutex
 	clock         groupClock
 	input         guardInput
 	measuredPause pause
+	// addedClientDelay is the part of the clients' round trip that clientDelayMs does not cover.
+	addedClientDelay time.Duration
 
 	mutex sync.Mutex
 	// guard is in use while no other member leads.
@@ -97,12 +101,15 @@ type peerReport struct {
 func NewBudget(config Config) *Budget {
 	now, coreCount := time.Now(), min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	b := &Budget{
-		config: config, disk: newDiskQueue(), cpuSlots: make(chan struct{}, max(coreCount/2, 1)),
+		config: config, cpuSlots: newCPUSlots(coreCount),
 		deletion: newBucket(minDeletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
 		clock: newGroupClock(now), guard: newGuard(0), report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{},
 		tick: math.MinInt32, tickStartedAt: now, sampleStartedAt: now,
 	}
+	b.disk = newDiskQueue(&b.timeScale)
+	b.sendDelays.timeScale, b.receiveDelays.timeScale = &b.timeScale, &b.timeScale
 	b.writes = newDevice("disk", b.disk, diskClass)
+	b.writes.capacity.minStalledBytesPerSecond = minStalledWriteBytesPerSecond
 	b.reads = newDevice("disk reads", &b.readStalls, diskClass)
 	b.sends = newDevice("outgoing link", &b.sendDelays, linkClass)
 	b.receives = newDevice("incoming link", &b.receiveDelays, linkClass)
@@ -129,10 +136,11 @@ func (b *Budget) listDevices() []*device { return []*device{b.reads, b.sends, b.
 // RecordRequest counts a foreground request of any size that began at startedAt and has just ended. isFailed is
 // true if it timed out or was refused because of the load.
 func (b *Budget) RecordRequest(signal Signal, startedAt time.Time, isFailed bool) {
-	// The request has also waited in this node's incoming link, before startedAt.
-	latency := time.Since(startedAt) + b.receiveDelays.getCurrentDelay()
+	// The request has also waited in this node's incoming link before startedAt, and its response will in the outgoing one.
+	latency := time.Since(startedAt) + b.receiveDelays.getCurrentDelay() + b.sendDelays.getCurrentDelay()
 	b.latencyMutex.Lock()
 	defer b.latencyMutex.Unlock()
+	latency += b.addedClientDelay
 	requests := &b.input.requests[signal]
 	if b.measuredPause.isSettledAt(b.clock.getTime(startedAt)) {
 		requests = &b.input.pausedRequests[signal]
@@ -142,6 +150,14 @@ func (b *Budget) RecordRequest(signal Signal, startedAt time.Time, isFailed bool
 	} else {
 		requests.Record(latency)
 	}
+}
+
+// SetClientRoundTrip takes the time that the nearest client's requests spend in an idle network. It is part of their
+// latency with and without bulk work, so the guard would otherwise hold them to a lower ratio than it promises.
+func (b *Budget) SetClientRoundTrip(roundTrip time.Duration) {
+	b.latencyMutex.Lock()
+	defer b.latencyMutex.Unlock()
+	b.addedClientDelay = max(min(roundTrip, maxClientRoundTrip)-clientDelayMs*time.Millisecond, 0)
 }
 
 // GetReport returns what this node tells the other members.
@@ -172,6 +188,7 @@ func (b *Budget) ObservePeer(nodeID uint64, isLeader bool, report *clusterpb.Pac
 func copyGroupDecision(destination, source *clusterpb.PacingReport) {
 	destination.GroupBytesPerSecond, destination.GroupSignal = source.GetGroupBytesPerSecond(), source.GetGroupSignal()
 	destination.PauseStartTick, destination.PauseTickCount = source.GetPauseStartTick(), source.GetPauseTickCount()
+	destination.TimeScale = source.GetTimeScale()
 }
 
 // GetLimit returns the device or the signal that limits this node's bulk work, or "".
@@ -213,8 +230,8 @@ func (b *Budget) step(now time.Time, hasStalled bool) (remaining time.Duration) 
 	tick, elapsed := b.clock.getTick(now)
 	b.latencyMutex.Unlock()
 	remaining = tickDuration - elapsed
-	if hasStalled {
-		b.disturbedUntil = now.Add(heartbeatInterval)
+	if settledAt := now.Add(heartbeatInterval); hasStalled && settledAt.After(b.disturbedUntil) {
+		b.disturbedUntil = settledAt
 	}
 	// A correction of the clock can repeat the end of a tick.
 	isNewTick := tick != b.tick && tick != b.tick-1
@@ -257,14 +274,16 @@ func getGroupLimit(report *clusterpb.PacingReport) float64 {
 // applyLimits sets the rate and the block size of each bucket.
 func (b *Budget) applyLimits() {
 	groupLimit := getGroupLimit(b.report)
+	b.timeScale.setFactor(b.report.TimeScale)
 	for _, d := range b.listDevices() {
-		limit, duration := d.capacity.limit, d.capacity.blockDuration
+		limit, duration := d.capacity.limit, b.ScaleDuration(d.capacity.blockDuration)
 		switch d {
 		case b.writes:
 			duration = max(duration, time.Duration(soleWriteShare*float64(b.disk.getSoleWriteTime())))
 		case b.receives:
 			limit = min(limit, receiveHeadroom*b.writes.capacity.limit)
 		}
+		d.bucket.setBurst(b.ScaleDuration(d.capacity.burst))
 		d.bucket.setRate(max(min(limit, groupLimit), minBytesPerSecond))
 		d.bucket.blockBytes.Store(int64(selectBlockBytes(limit, groupLimit, duration)))
 	}
@@ -299,7 +318,7 @@ func (b *Budget) logLimits() {
 	b.config.Logger.Debug("pacing limits", "used_mb", int(b.report.UsedBytesPerSecond/1e6), "limit", b.report.Limit,
 		"guard_mb", int(b.report.GroupBytesPerSecond/1e6), "write_mb", int(b.writes.capacity.limit/1e6),
 		"read_mb", int(b.reads.capacity.limit/1e6), "send_mb", int(b.sends.capacity.limit/1e6),
-		"receive_mb", int(b.receives.capacity.limit/1e6))
+		"receive_mb", int(b.receives.capacity.limit/1e6), "time_scale", math.Round(10*b.report.TimeScale)/10)
 }
 
 // decideForGroup sets the group's limit and pause in report: the leader's, or else those of this node's guard.
@@ -330,6 +349,7 @@ func (b *Budget) decideForGroup(now time.Time, tick int64, report *clusterpb.Pac
 	if limit, signal := b.guard.getLimit(); !math.IsInf(limit, 1) {
 		report.GroupBytesPerSecond, report.GroupSignal = limit, signal.String()
 	}
+	report.TimeScale = b.guard.selectTimeScale(b.report.TimeScale)
 	report.PauseStartTick, report.PauseTickCount = b.guard.scheduled.startTick, b.guard.scheduled.tickCount
 	b.latencyMutex.Lock()
 	defer b.latencyMutex.Unlock()

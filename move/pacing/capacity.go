@@ -11,13 +11,16 @@ const (
 	// A device is saturated if it has had a backlog for backlogSampleCount samples. A token bucket, such as a cloud
 	// disk's cap, shows no backlog. It is saturated if it has stalled in each of stalledSliceCount slices.
 	backlogSampleCount, stalledSliceCount, samplesPerSlice = 3, 3, 4
-	// Those stalls must cover minExplainedShare of the time in which the permitted rate was not used.
+	// A backlog must also have lasted for minBacklogBytes. A slow device has few blocks in a sample, and a wrong low limit costs most.
+	minBacklogBytes = 10 << 20
+	// Stalls must cover minExplainedShare of the time in which the permitted rate was not used.
 	minExplainedShare = 0.7
 	// A saturated device must also deliver minPeakShare of its most in the latest peakSampleCount. A stall with another
 	// cause fails that test, and a real fall of the capacity passes it within 2 s.
 	minPeakShare, peakSampleCount = 0.9, 56
-	// A limit rises only while bulk work uses bindingShare of it, so it stays near the usage and spreads out bursts.
-	bindingShare = 0.75
+	// A limit rises only while bulk work uses bindingShare of it, so it stays near the usage and spreads out bursts. Late
+	// timers and late blocks can take nearly half of a limit that does set the rate.
+	bindingShare = 0.55
 	// Without a measured capacity, the limit starts at initialBytesPerSecond and rises by searchGrowth per sample.
 	initialBytesPerSecond, searchGrowth = 64 << 20, 1.2
 	// A stall takes a search back to stalledSearchHeadroom times what the latest slice has delivered.
@@ -88,10 +91,10 @@ func (c *capacity) addSample(sample deviceSample) (isMeasured bool) {
 	if c.measured == 0 && c.remainingDistrust == 0 && sample.stallTime > 0 && c.isShortfallFromStalls(samplesPerSlice) {
 		// A search exceeds a token bucket by far, and its measurement takes several slices.
 		if delivered := c.measureDelivery(len(c.samples)-1, samplesPerSlice); delivered > c.limit/3 && sample.byteCount > 0 {
-			c.limit = min(c.limit, max(stalledSearchHeadroom*delivered, minBytesPerSecond))
+			c.limit = min(c.limit, max(stalledSearchHeadroom*delivered, c.minStalledBytesPerSecond))
 		}
 	}
-	isQueued := c.remainingDistrust == 0 && (sample.hasBacklog || c.hasStallIn(0))
+	isQueued := c.remainingDistrust == 0 && (sample.hasBacklog || c.hasStallIn(0) && c.limit >= c.minStalledBytesPerSecond)
 	if !isQueued && sample.byteCount >= bindingShare*c.limit*sample.elapsed.Seconds() {
 		c.raiseLimit(sample.elapsed)
 	}
@@ -129,24 +132,50 @@ func (c *capacity) reduceLimit(delivered float64) {
 
 // measureSaturation returns the bytes per second of a saturated device, or else 0.
 func (c *capacity) measureSaturation() float64 {
-	// The sample before a window supplies its initial queue.
 	requiredCount := backlogSampleCount
 	if c.measured > 0 && c.age < c.holdTime {
 		// Below a measured capacity, a short backlog is more probably jitter.
 		requiredCount *= 2
 	}
-	hasBacklog := c.freshSampleCount > requiredCount
-	for index := 1; hasBacklog && index <= requiredCount; index++ {
-		hasBacklog = c.samples[len(c.samples)-index].hasBacklog
-	}
-	if delivered := c.measureNearPeak(backlogSampleCount, hasBacklog); delivered > 0 {
+	if delivered := c.measureNearPeak(backlogSampleCount, c.hasLastingBacklog(requiredCount)); delivered > 0 {
 		return delivered
 	}
 	isThrottled := c.freshSampleCount > stalledSliceCount*samplesPerSlice
 	for slice := 0; isThrottled && slice < stalledSliceCount; slice++ {
 		isThrottled = c.hasStallIn(slice)
 	}
-	return c.measureNearPeak(stalledSliceCount*samplesPerSlice, isThrottled && c.isShortfallFromStalls(stalledSliceCount*samplesPerSlice))
+	isThrottled = isThrottled && c.isShortfallFromStalls(stalledSliceCount*samplesPerSlice)
+	if delivered := c.measureNearPeak(stalledSliceCount*samplesPerSlice, isThrottled); delivered > 0 {
+		return max(delivered, c.minStalledBytesPerSecond)
+	}
+	return 0
+}
+
+// hasLastingBacklog reports whether a backlog has lasted for at least sampleCount, and for minBacklogBytes or half of the
+// kept samples. The sample before it, which supplies the initial queue, must follow the latest reduction.
+func (c *capacity) hasLastingBacklog(sampleCount int) bool {
+	byteCount, requiredBytes := 0.0, float64(minBacklogBytes)
+	if c.isMeasurementConfirmed() {
+		requiredBytes = 0
+	}
+	for count := 1; count < c.freshSampleCount && c.samples[len(c.samples)-count].hasBacklog; count++ {
+		byteCount += c.samples[len(c.samples)-count].byteCount
+		if count >= sampleCount && byteCount >= requiredBytes || count == peakSampleCount/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// isMeasurementConfirmed reports whether the queue grows in each of the latest samples, at the measured capacity.
+func (c *capacity) isMeasurementConfirmed() bool {
+	last := len(c.samples) - 1
+	for index := max(last-backlogSampleCount, 0); index < last; index++ {
+		if c.samples[index+1].queueDelay <= c.samples[index].queueDelay {
+			return false
+		}
+	}
+	return c.limit > c.measured && math.Abs(c.measureDelivery(last, backlogSampleCount)-c.measured) < (1-c.usedShare)/2*c.measured
 }
 
 // isShortfallFromStalls reports whether the stalls of the latest sampleCount explain why they have delivered less than

@@ -90,7 +90,7 @@ func TestHintsAreRestoredUnlessTheyAreNoRates(t *testing.T) {
 func TestScansShareTheCPUSlotsAndAnEndedScanReturnsItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, startedAt := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)}), time.Now()
-		for range cap(budget.cpuSlots) + 1 {
+		for range budget.cpuSlots.freeCount + 1 {
 			if err := budget.NewReadPacer(&clusterpb.ExportRequest{}).Wait(t.Context(), 1); err != nil {
 				t.Fatal(err)
 			}
@@ -110,6 +110,35 @@ func TestStallsDoNotMeasureADeviceThatSomethingElseLimits(t *testing.T) {
 		})
 		if c.limit != 250*megabyte {
 			t.Fatalf("the limit is %.0f bytes/s; expected 250 MB/s", c.limit)
+		}
+	}
+}
+
+func TestShortBacklogsDoNotHoldALinkAtALowRate(t *testing.T) {
+	for seed := range uint64(30) {
+		random, m, isDelayed := rand.New(rand.NewPCG(seed, 0)), &linkModel{capacity: capacity{deviceClass: linkClass}}, false
+		m.restoreLimit(20 * megabyte)
+		// A third of the samples have a delay with another cause, in runs of two on average.
+		addNoise := func(sample *deviceSample) {
+			if isDelayed = random.Float64() < map[bool]float64{false: 0.25, true: 0.5}[isDelayed]; isDelayed {
+				sample.queueDelay += minLinkBacklog + time.Duration(random.ExpFloat64()*1e6)
+			}
+		}
+		if rate, _ := m.runFor(30*time.Second, 312*megabyte, addNoise); rate < 100*megabyte {
+			t.Errorf("seed %d: %.0f bytes/s; expected at least 100 MB/s", seed, rate)
+		}
+	}
+}
+
+func TestStallsOfAStarvedProcessDoNotHoldADiskAtALowRate(t *testing.T) {
+	c := capacity{deviceClass: diskClass}
+	c.restoreLimit(minBytesPerSecond)
+	for index := range 800 {
+		c.addSample(deviceSample{
+			elapsed: sampleDuration, byteCount: 0.7 * c.limit * sampleDuration.Seconds(), permitted: c.limit, stallTime: 20 * time.Millisecond,
+		})
+		if expected := diskClass.usedShare * diskClass.minStalledBytesPerSecond; index >= 200 && c.limit < expected {
+			t.Fatalf("the limit is %.0f bytes/s after %d samples; expected at least %.0f", c.limit, index, expected)
 		}
 	}
 }

@@ -8,7 +8,8 @@ import (
 
 const (
 	minBytesPerSecond = 2 << 20
-	// A link has a backlog while three quarters of its blocks wait for minLinkBacklog.
+	// A link has a backlog while the lower quartile of its delays exceeds minLinkBacklog by their interquartile range.
+	// A queue delays all blocks alike, and jitter does not.
 	minLinkBacklog = 1500 * time.Microsecond
 	// A block that has waited for linkDrainDelay more than targetLinkDelay counts twice against the link's limit.
 	targetLinkDelay, linkDrainDelay = 500 * time.Microsecond, 4 * time.Millisecond
@@ -27,14 +28,19 @@ type deviceClass struct {
 	// A block occupies the device for blockDuration, because a request can wait behind all of it. burst is the credit
 	// of its idle bucket, which covers late timers, and is also the longest queue that a burst builds.
 	blockDuration, burst time.Duration
+	// Stalls neither lower a limit below minStalledBytesPerSecond nor hold it there. A starved process has them at any rate.
+	minStalledBytesPerSecond float64
 }
 
 // Slots also bound a disk's queue, and nothing else bounds a link's, which a request crosses three times. Exceeding a
 // disk's token bucket stalls it, so its capacity is tested less often.
 var (
-	diskClass = deviceClass{0.975, 32 * time.Second, 500 * time.Microsecond, 1500 * time.Microsecond}
-	linkClass = deviceClass{0.95, 8 * time.Second, 250 * time.Microsecond, 800 * time.Microsecond}
+	diskClass = deviceClass{0.975, 32 * time.Second, 500 * time.Microsecond, 1500 * time.Microsecond, initialBytesPerSecond}
+	linkClass = deviceClass{0.95, 8 * time.Second, 250 * time.Microsecond, 800 * time.Microsecond, initialBytesPerSecond}
 )
+
+// minStalledWriteBytesPerSecond is lower for writes, because the guard alone does not keep them within a small token bucket.
+const minStalledWriteBytesPerSecond = 16 << 20
 
 // queueMeter observes the queue in front of a device. It is safe for concurrent use.
 type queueMeter interface {
@@ -50,13 +56,14 @@ type device struct {
 	bucket   *bucket
 	meter    queueMeter
 	capacity capacity
-	// tickBytes were admitted in the current tick.
+	// tickBytes is the part of the limit that the current tick has used. Time in which work waited for the bucket counts
+	// in full, although late timers and late blocks lower what it admits. The guard would lower a limit that seems unused.
 	tickBytes float64
 }
 
 func newDevice(name string, meter queueMeter, class deviceClass) *device {
 	limited := newBucket(initialBytesPerSecond)
-	limited.burst = class.burst
+	limited.setBurst(class.burst)
 	return &device{
 		name: name, bucket: limited, meter: meter,
 		capacity: capacity{deviceClass: class, limit: initialBytesPerSecond},
@@ -67,7 +74,7 @@ func newDevice(name string, meter queueMeter, class deviceClass) *device {
 // so its queues say nothing about the device.
 func (d *device) measureSample(now time.Time, elapsed time.Duration, isDisturbed bool) {
 	sample := deviceSample{elapsed: elapsed, byteCount: float64(d.bucket.takeUsage()), permitted: d.bucket.getRate()}
-	d.tickBytes += sample.byteCount
+	d.tickBytes += max(sample.byteCount, sample.permitted*d.bucket.takeWaitTime().Seconds())
 	if d.meter.takeSample(&sample); isDisturbed {
 		sample.hasBacklog, sample.stallTime, sample.queueDelay = false, 0, 0
 	}
@@ -79,6 +86,8 @@ func (d *device) measureSample(now time.Time, elapsed time.Duration, isDisturbed
 
 // delayMeter is the queueMeter of one direction of the link. The delays of one slow peer are too few to count.
 type delayMeter struct {
+	timeScale *timeScale
+
 	mutex  sync.Mutex
 	delays []time.Duration
 	// currentDelay is the lower of the latest two delays. latestDelay was recorded at latestAt.
@@ -108,19 +117,28 @@ func (m *delayMeter) takeSample(sample *deviceSample) {
 	if len(m.delays) > 0 {
 		slices.Sort(m.delays)
 		sample.queueDelay = m.delays[len(m.delays)/4]
-		sample.hasBacklog = sample.queueDelay >= minLinkBacklog
+		spread := m.delays[3*len(m.delays)/4] - sample.queueDelay
+		sample.hasBacklog = sample.queueDelay-spread >= m.timeScale.scaleDuration(minLinkBacklog)
 	}
 	m.delays = m.delays[:0]
 }
 
 // RecordReceiveDelay takes the time for which a block of blockBytes that this node has received waited in the network.
-// A late block delays the next grants, because the margin below the link's capacity drains a queue only slowly.
 func (b *Budget) RecordReceiveDelay(delay time.Duration, blockBytes int) {
 	b.receiveDelays.recordDelay(delay)
-	if share := float64(delay-targetLinkDelay) / float64(linkDrainDelay); share > 0 && b.config.FixedBytesPerSecond == 0 {
-		b.receives.bucket.addDebt(int(min(share, 1) * float64(blockBytes)))
-	}
+	b.drainLink(b.receives, delay, blockBytes)
 }
 
 // RecordSendDelay takes that time for a block that this node has sent.
-func (b *Budget) RecordSendDelay(delay time.Duration) { b.sendDelays.recordDelay(delay) }
+func (b *Budget) RecordSendDelay(delay time.Duration, blockBytes int) {
+	b.sendDelays.recordDelay(delay)
+	b.drainLink(b.sends, delay, blockBytes)
+}
+
+// drainLink lets a late block delay the next ones, because the margin below the link's capacity drains a queue only slowly.
+func (b *Budget) drainLink(link *device, delay time.Duration, blockBytes int) {
+	share := float64(delay-b.ScaleDuration(targetLinkDelay)) / float64(b.ScaleDuration(linkDrainDelay))
+	if share > 0 && b.config.FixedBytesPerSecond == 0 {
+		link.bucket.addDebt(int(min(share, 1) * float64(blockBytes)))
+	}
+}

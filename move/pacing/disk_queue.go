@@ -25,9 +25,9 @@ type stallMeter struct {
 	median, longestStall atomic.Int64
 }
 
-func (m *stallMeter) recordOperation(duration time.Duration) {
+func (m *stallMeter) recordOperation(duration time.Duration, scale *timeScale) {
 	median := cmp.Or(time.Duration(m.median.Load()), duration)
-	if duration > stallFactor*median+stallMargin {
+	if duration > stallFactor*median+scale.scaleDuration(stallMargin) {
 		m.longestStall.Store(max(m.longestStall.Load(), int64(duration)))
 	}
 	m.median.Store(int64(median + time.Duration(cmp.Compare(duration, median))*(median/medianStepDivisor+1)))
@@ -41,6 +41,7 @@ func (m *stallMeter) takeSample(sample *deviceSample) {
 type diskQueue struct {
 	slots         chan struct{}
 	writes, syncs stallMeter
+	timeScale     *timeScale
 
 	mutex sync.Mutex
 	// writerCount counts the writes that hold or wait for a slot. It last changed at changedAt.
@@ -53,7 +54,9 @@ type diskQueue struct {
 	soleWriteTime time.Duration
 }
 
-func newDiskQueue() *diskQueue { return &diskQueue{slots: make(chan struct{}, diskSlotCount)} }
+func newDiskQueue(scale *timeScale) *diskQueue {
+	return &diskQueue{slots: make(chan struct{}, diskSlotCount), timeScale: scale}
+}
 
 func (q *diskQueue) runWrite(ctx context.Context, write func() error) error {
 	q.mutex.Lock()
@@ -71,7 +74,7 @@ func (q *diskQueue) runWrite(ctx context.Context, write func() error) error {
 	startedAt := time.Now()
 	err := write()
 	duration = time.Since(startedAt)
-	q.writes.recordOperation(duration)
+	q.writes.recordOperation(duration, q.timeScale)
 	return err
 }
 
@@ -119,7 +122,11 @@ func (b *Budget) RunWrite(ctx context.Context, write func() error) error {
 
 // RecordLogSync takes the duration of a sync of the consensus log that has just ended. Stalls that recur show that
 // bulk writes exceed the disk's capacity.
-func (b *Budget) RecordLogSync(duration time.Duration) { b.disk.syncs.recordOperation(duration) }
+func (b *Budget) RecordLogSync(duration time.Duration) {
+	b.disk.syncs.recordOperation(duration, &b.timeScale)
+}
 
 // RecordDiskRead is RecordLogSync for a read that has reached the disk.
-func (b *Budget) RecordDiskRead(duration time.Duration) { b.readStalls.recordOperation(duration) }
+func (b *Budget) RecordDiskRead(duration time.Duration) {
+	b.readStalls.recordOperation(duration, &b.timeScale)
+}

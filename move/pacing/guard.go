@@ -45,8 +45,9 @@ type guard struct {
 	// latest trafficTickCount.
 	windowTicks, trafficTickCount int64
 	traffic                       [signalCount]histogram.Histogram
-	// window and paused collect the requests of the current window and of the scheduled pause.
-	window, paused [signalCount]histogram.Histogram
+	// window and paused collect the requests of the current window and of the scheduled pause. unsettled has the
+	// other requests that have ended in that pause.
+	window, paused, unsettled [signalCount]histogram.Histogram
 	// windowUsage is the highest usage of the current window.
 	windowUsage float64
 
@@ -140,12 +141,14 @@ func (g *guard) endWindow(tick int64) {
 		}
 	case g.windowUsage > 0 && !isNearPause:
 		g.addBusyWindow(tick)
+	case tick == g.scheduled.getEndTick():
+		g.unsettled = g.window
 	}
 	if g.scheduled != (pause{}) && tick >= g.scheduled.getEndTick()+2*g.windowTicks {
 		for signal := 0; signal < len(g.signals) && g.windowUsage > 0; signal++ {
-			g.signals[signal].addPause(tick, g.paused[signal])
+			g.signals[signal].addPause(tick, g.paused[signal], g.unsettled[signal])
 		}
-		g.scheduled, g.paused = pause{}, [signalCount]histogram.Histogram{}
+		g.scheduled, g.paused, g.unsettled = pause{}, [signalCount]histogram.Histogram{}, [signalCount]histogram.Histogram{}
 	}
 	if g.scheduled == (pause{}) && g.windowUsage > 0 {
 		g.schedulePause(tick)

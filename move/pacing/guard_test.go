@@ -2,7 +2,9 @@ package pacing
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -147,5 +149,62 @@ func TestTicksContinueAfterAStepOfTheWallClock(t *testing.T) {
 	expected := budget.tick + 1
 	if budget.step(stepWallClock(t, now.Add(tickDuration), -3600), false); budget.tick != expected {
 		t.Errorf("the tick is %d; expected %d", budget.tick, expected)
+	}
+}
+
+// Each 200 MB of bulk work stall a quarter of a tick's requests, which is 3% of them at the full rate.
+func TestRareStallsOfBulkWorkStayBelowOnePercentForManySeeds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		m := newGuardModel(seed)
+		m.runTicks(200, false, 0)
+		baseline := m.latencies.GetQuantile(0.99)
+		byteCount, stalledCount := 200*megabyte*m.random.Float64(), 0
+		m.getDelayMs = func(rate float64, index int) float64 {
+			if index == 0 {
+				if byteCount, stalledCount = byteCount+rate*tickDuration.Seconds(), 0; byteCount >= 200*megabyte {
+					byteCount, stalledCount = byteCount-200*megabyte, 90+m.random.IntN(70)
+				}
+			}
+			if index < stalledCount {
+				return 15
+			}
+			return 0
+		}
+		m.latencies = histogram.Histogram{}
+		rate := m.runTicks(600, true, 0)
+		if ratio := m.latencies.GetQuantile(0.99) / baseline; ratio > 2 || rate < 35*megabyte {
+			t.Errorf("seed %d: p99 ratio %.2f at %.0f MB/s; expected at most 2 at 35 MB/s or more", seed, ratio, rate/megabyte)
+		}
+	}
+}
+
+// Near the full rate, a queue raises the median by half, and a tick in seven delays a sixth of its requests. The baseline
+// has one such tick in 50, so a short move has too few for an attribution of stalls. A few early ones exceed the limit
+// before any reaction.
+func TestIsolatedSlowWindowsLowerTheRateOfAShortMove(t *testing.T) {
+	t.Parallel()
+	const seedCount, fullRate = 40, 250 * megabyte
+	var ratios []float64
+	meanRate := 0.0
+	for seed := range uint64(seedCount) {
+		m, stalledCount := newGuardModel(seed), 0
+		m.getDelayMs = func(rate float64, index int) float64 {
+			if index == 0 {
+				if stalledCount = 0; m.tick%50 == 0 || m.random.Float64() < math.Pow(rate/fullRate, 8)/7 {
+					stalledCount = 80
+				}
+			}
+			if index < stalledCount {
+				return 8
+			}
+			return rate / fullRate
+		}
+		ratio, rate := m.runFirstMove()
+		ratios, meanRate = append(ratios, ratio), meanRate+rate/seedCount
+	}
+	slices.Sort(ratios)
+	if t.Logf("p99 ratios %.2f at a mean of %.0f MB/s", ratios, meanRate/megabyte); ratios[seedCount*7/8-1] > 2 || meanRate < 170*megabyte {
+		t.Error("expected at most 2 for seven seeds of eight, at 170 MB/s or more")
 	}
 }

@@ -6,8 +6,9 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/base/histogram"
 )
 
-// A pause has a stall above stalledPauseShare of slow requests. Fewer can be the end of one that bulk work has caused.
-const stalledPauseShare = 0.15
+// Above stalledPauseShare of slow requests, one pause shows another cause. Fewer can be the end of a stall that bulk
+// work has caused.
+const stalledPauseShare = 0.3
 
 // busyWindow is a window with bulk work.
 type busyWindow struct {
@@ -52,17 +53,22 @@ func (g *signalGuard) addWindow(window *busyWindow) {
 	}
 }
 
-// addPause takes the requests of a pause, once the window after it has been added.
-func (g *signalGuard) addPause(tick int64, requests histogram.Histogram) {
+// addPause takes the requests of a pause, once the window after it has been added. unsettledRequests ended in the
+// pause, and began before its queues were empty.
+func (g *signalGuard) addPause(tick int64, requests, unsettledRequests histogram.Histogram) {
 	if !g.hasBaseline() || requests.GetCount() == 0 {
 		g.baseline.addWindow(tick, requests)
 		return
 	}
 	summary := g.baseline.getSummary()
+	isMostlySlow := summary.countSlow(&requests, slowRatio) > stalledPauseShare*float64(requests.GetCount())
+	if !isMostlySlow && summary.hasStall(&requests) && summary.hasStall(&unsettledRequests) {
+		// The stall began before the pause, so it shows neither cause.
+		return
+	}
 	g.delays.addPause(summary.measureSlowness(&requests))
 	// A stall that is too rare to set the p99, such as a garbage collection, also occurs in some pauses.
-	if summary.countSlow(&requests, slowRatio) > stalledPauseShare*float64(requests.GetCount()) &&
-		(g.stalls.isSuspicious() || g.delays.isHarmContinuous()) {
+	if isMostlySlow && (g.stalls.isSuspicious() || g.delays.isHarmContinuous()) {
 		g.acceptOtherCause(tick, requests)
 	} else {
 		g.baseline.addWindow(tick, requests)

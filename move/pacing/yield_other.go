@@ -6,3 +6,5 @@ import "runtime"
 
 // YieldProcessor lets other goroutines run.
 func YieldProcessor() { runtime.Gosched() }
+
+func waitForNetworkPoll() { runtime.Gosched() }

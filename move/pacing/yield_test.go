@@ -25,12 +25,12 @@ func runScanModel(t *testing.T, getYieldDuration func(elapsed time.Duration) tim
 	return workShare, yieldingShare
 }
 
-func TestScanKeepsMostOfItsTimeOnASaturatedCore(t *testing.T) {
+func TestScanKeepsHalfOfItsTimeOnASaturatedCore(t *testing.T) {
 	t.Parallel()
 	for _, yieldDuration := range []time.Duration{100 * time.Microsecond, 3 * time.Millisecond, 30 * time.Millisecond} {
 		workShare, _ := runScanModel(t, func(time.Duration) time.Duration { return yieldDuration })
-		if workShare < 0.7 || workShare > 0.78 {
-			t.Errorf("with yields of %v, the scan works for %.3f of the time; expected about 0.75", yieldDuration, workShare)
+		if workShare < 0.45 || workShare > 0.53 {
+			t.Errorf("with yields of %v, the scan works for %.3f of the time; expected about 0.5", yieldDuration, workShare)
 		}
 	}
 }

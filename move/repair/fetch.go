@@ -13,7 +13,7 @@ const (
 	// FetchRetryInterval is the pause after a Fetch that did not get its file.
 	FetchRetryInterval = 100 * time.Millisecond
 	fetchWatchTimeout  = time.Second
-	// Missing files are fetched one at a time, between applies, and peers keep each for only seconds. Below
+	// Missing files are fetched between applies, and peers keep each for only seconds. Below
 	// this multiple of the catch-up's own rate, a short lag would grow until it needs a repair.
 	fetchRateFactor = 2
 )

@@ -26,7 +26,7 @@ func TestLowGroupLimitShortensTheWrites(t *testing.T) {
 		requireError(t, err, nil)
 		f, pacer := newTestFile(1, 10*64<<10+12345), budget.NewWritePacer(&clusterpb.StageFileRequest{})
 		requireError(t, a.Stage(t.Context(), testStoreID, f.File, f.openContent, pacer), nil)
-		requireEqual(t, "write count", writeCount, 11)
+		requireEqual(t, "write count", writeCount, 21) // Writes of 32 KiB, the smallest.
 		requireContent(t, a, f)
 	})
 }

@@ -25,6 +25,8 @@ type WriteResult struct {
 	Position uint64
 	// IsStale is true if the write did not apply because its ID's position is outside the result table.
 	IsStale bool
+	// Bounds is that of the store, to whose keys Position belongs. Nobody may modify it.
+	Bounds *messagepb.RangeBounds
 }
 
 // Entry is a committed command for one store.
@@ -130,6 +132,11 @@ func (m *Machine) ReleaseWriters() {
 			entry.Done = nil
 		}
 	}
+}
+
+// ListFirstEntries returns a copy of the first maxCount queued entries.
+func (m *Machine) ListFirstEntries(maxCount int) []Entry {
+	return slices.Clone(m.queue[:min(len(m.queue), maxCount)])
 }
 
 // GetRequiredIndex returns the applied index from which the queue can continue.

@@ -55,6 +55,7 @@ func CopyState(state *clusterpb.StoreState) *clusterpb.StoreState {
 		RecordCheck:             copyRecordCheck(state),
 		Bounds:                  state.Bounds,
 		SplitIndex:              state.SplitIndex,
+		HasUnmergedRecords:      state.HasUnmergedRecords,
 	}
 }
 
@@ -140,7 +141,7 @@ func ApplyWrite(
 	hasID := write.GetId() != nil && storage != nil
 	if hasID {
 		earlier, isFound, err := findEarlierResult(state.Summary.Results, NewWriteID(write.Id), storage)
-		if isFound || err != nil || write.IsResultLookup {
+		if earlier.Bounds = state.Bounds; isFound || err != nil || write.IsResultLookup {
 			return earlier, false, err
 		}
 	}
@@ -157,6 +158,7 @@ func ApplyWrite(
 		Applied:  outcome.Applied,
 		Version:  outcome.Version,
 		Position: state.Summary.Results.GetEnd(),
+		Bounds:   state.Bounds,
 	}, isConditionMet, err
 }
 

@@ -15,7 +15,16 @@ import (
 // must keep the other receivers busy while one of them stalls.
 const WindowChunks = 16
 
+// MaxUncommittedChunks bounds what the next mover exports again. The rest of the window is for committed chunks that a
+// replica is still downloading or applying.
+const MaxUncommittedChunks = 8
+
 const (
+	// Chunks that only wait for a link or a disk occupy their exporter's memory, and lengthen the catch-up. Slower downloads
+	// therefore get those of uncommittedDuration, and at least minUncommittedChunks.
+	minUncommittedChunks = 4
+	uncommittedDuration  = time.Second
+
 	// A repair has one receiver, and so fewer links. A smaller window exports each range later, which saves changes.
 	repairWindowChunks = WindowChunks / 2
 
@@ -125,6 +134,8 @@ type Session struct {
 	LastError error
 	// Forwarders holds the receivers that may send chunks on to the others.
 	Forwarders []clusterpb.PeerAddress
+	// PreferredForwarder, if it is among them, forwards twice as many chunks as each of the others.
+	PreferredForwarder clusterpb.PeerAddress
 	// LowPriorityExporter, if set, exports no chunk while two other exporters are usable and not slow. It exports
 	// no change batch that is likely to be a staged file while another exporter is usable and fast.
 	LowPriorityExporter clusterpb.PeerAddress
@@ -134,8 +145,13 @@ type Session struct {
 	exporters, receivers              []clusterpb.PeerAddress
 	exporterRetryAt, forwarderRetryAt map[clusterpb.PeerAddress]time.Time
 	downloadSpeeds                    speeds
-	rateUpdates                       map[clusterpb.PeerAddress]rateUpdate
-	startedChunkCount                 int
+	// peakDownloadRate is that of the fastest receiver while it had files to download, so a slow or stalled node does not
+	// lower it. It is 0 until one has been measured.
+	peakDownloadRate     peakRate
+	rateUpdates          map[clusterpb.PeerAddress]rateUpdate
+	startedChunkCount    int
+	exportedChunkBytes   uint64
+	hasStartedEveryRange bool
 	// steppedAt is the time of the latest Step.
 	steppedAt  time.Time
 	deliveries map[deliveryKey]delivery
@@ -246,6 +262,7 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 			gaps = keyrange.Subtract(gaps, item.keyRange)
 		}
 	}
+	s.hasStartedEveryRange = len(gaps) == 0
 	exporter := s.selectChunkExporter()
 	if len(gaps) == 0 || s.IsWindowFull() || exporter.IsZero() {
 		return nil
@@ -262,6 +279,12 @@ func (s *Session) StartChunk(available keyrange.Set, maxBytes uint64) *Item {
 	s.startedChunkCount++
 	return s.startExport(item, request)
 }
+
+// HasStartedEveryRange reports whether the latest StartChunk found each available key covered or in flight.
+func (s *Session) HasStartedEveryRange() bool { return s.hasStartedEveryRange }
+
+// GetExportedChunkBytes returns the size of the files of all chunks that the session has exported.
+func (s *Session) GetExportedChunkBytes() uint64 { return s.exportedChunkBytes }
 
 func (s *Session) startExport(item *Item, request *clusterpb.ExportRequest) *Item {
 	item.minIndex, item.StartedAt = s.latestIndex, s.calls.Now
@@ -300,6 +323,7 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	s.latestIndex = max(s.latestIndex, item.minIndex)
 	if item.IsChunk() {
 		item.keyRange = item.Transfer.Chunks[0].Range
+		s.exportedChunkBytes += item.Transfer.Chunks[0].File.GetSize()
 	} else {
 		clear(s.belowFloor)
 		s.hasStagedChanges = len(item.Transfer.ListStagedFiles()) > 0
@@ -330,6 +354,15 @@ func (s *Session) IsWindowFull() bool {
 	return chunkCount >= maxChunkCount || slices.ContainsFunc(s.Items, func(item *Item) bool {
 		return item.IsChunk() && item.isDelivered && s.startedChunkCount-item.chunkNumber > maxChunksAfterOldest
 	})
+}
+
+// SelectUncommittedChunkCount returns how many chunks of a move may be uncommitted.
+func (s *Session) SelectUncommittedChunkCount() int {
+	bytesPerSecond := s.peakDownloadRate.getBytesPerSecond()
+	if bytesPerSecond == 0 || s.config.Priority == clusterpb.Priority_PRIORITY_REPAIR {
+		return MaxUncommittedChunks
+	}
+	return int(min(max(1+bytesPerSecond*uncommittedDuration.Seconds()/ChunkBytes, minUncommittedChunks), MaxUncommittedChunks))
 }
 
 // CountChunks returns the number of chunks in the window.

@@ -265,3 +265,60 @@ func TestChunksThatOnlyWaitToBeAppliedLeaveRoomInTheWindow(t *testing.T) {
 		t.Errorf("the window has %d chunks; expected %d", f.CountChunks(), 1+maxChunksAfterOldest)
 	}
 }
+
+func TestForwarderTimeoutGrowsAtALowRate(t *testing.T) {
+	for bytesPerSecond, expected := range map[float64]time.Duration{
+		0: 3 * time.Second, 250e6: 3 * time.Second, ChunkBytes: 12 * time.Second, 1: time.Minute,
+	} {
+		f := newChunkFixture()
+		f.peakDownloadRate.recordRate(f.calls.Now, bytesPerSecond)
+		f.stepAfter(0, 1)
+		for _, call := range f.finishExport(f.exports[0]) {
+			request := call.Request.(*clusterpb.StageFileRequest)
+			if timeout := GetForwarderTimeout(request); request.Forwarder != nil && timeout != expected {
+				t.Errorf("at %.0f bytes/s the timeout is %s; expected %s", bytesPerSecond, timeout, expected)
+			}
+		}
+	}
+}
+
+func TestSlowDownloadsGetFewerUncommittedChunks(t *testing.T) {
+	for bytesPerSecond, expectedCount := range map[float64]int{0: 8, 1e6: 4, 120e6: 4, 180e6: 6, 250e6: 8, 1e9: 8} {
+		f := newChunkFixture()
+		f.peakDownloadRate.recordRate(f.calls.Now, bytesPerSecond)
+		if count := f.SelectUncommittedChunkCount(); count != expectedCount {
+			t.Errorf("at %.0f bytes/s %d chunks may be uncommitted; expected %d", bytesPerSecond, count, expectedCount)
+		}
+	}
+}
+
+func TestOnlyALargeBatchBeforeTheFreezeIsForwarded(t *testing.T) {
+	for _, batch := range []struct {
+		sizeBytes     uint64
+		priority      clusterpb.Priority
+		expectedCount int
+	}{
+		{MaxChangeFileBytes, clusterpb.Priority_PRIORITY_MOVE_CHANGES, 2},
+		{1 << 20, clusterpb.Priority_PRIORITY_MOVE_CHANGES, 0},
+		{MaxChangeFileBytes, clusterpb.Priority_PRIORITY_CUTOVER, 0},
+	} {
+		f := newChunkFixture()
+		f.stepAfter(0, 0)
+		f.StartChanges(0, batch.priority)
+		f.collectCalls()
+		f.calls.Deliver(f.exports[0].ID, &clusterpb.ExportResponse{
+			State:    &clusterpb.StoreState{},
+			Transfer: &clusterpb.Transfer{Changes: &clusterpb.ChangeBatch{File: &clusterpb.File{Size: batch.sizeBytes}}},
+		}, nil)
+		f.collectCalls()
+		forwardedCount := 0
+		for _, call := range f.stages {
+			if call.Request.(*clusterpb.StageFileRequest).Forwarder != nil {
+				forwardedCount++
+			}
+		}
+		if len(f.stages) != len(f.receivers) || forwardedCount != batch.expectedCount {
+			t.Errorf("%+v: %d of %d downloads are from a forwarder", batch, forwardedCount, len(f.stages))
+		}
+	}
+}

@@ -21,10 +21,6 @@ const (
 	// at least this slow. Without a backlog the duration is shorter, because a longer export rules out a cutover.
 	sparedBatchDuration, sparedBacklogBatchDuration = 500 * time.Millisecond, time.Second
 
-	// The spared exporter takes chunks only without two other fast ones, and its expected time then counts
-	// sparedChunkFactor times. That gives it about one chunk of the window, and more while the others limit the rate.
-	sparedChunkFactor = 8
-
 	// An exporter whose chunks take slowFactor times as long as another's is slow. A chunk
 	// that takes lateFactor times as long is exported again. Each also takes a least duration, which a short stall
 	// does not reach.
@@ -116,7 +112,8 @@ func (s *Session) isSlowExporter(address clusterpb.PeerAddress) bool {
 	return s.isSlowerThanFastest(duration, slowFactor)
 }
 
-// selectChunkExporter returns the zero address if no exporter is usable.
+// selectChunkExporter returns the zero address if no exporter is usable. The spared exporter takes chunks only without
+// two other fast ones.
 func (s *Session) selectChunkExporter() clusterpb.PeerAddress {
 	usable, fastCount := slices.DeleteFunc(slices.Clone(s.exporters), s.isInBackoff), 0
 	for _, address := range usable {
@@ -133,7 +130,8 @@ func (s *Session) selectChunkExporter() clusterpb.PeerAddress {
 		duration, pendingCount := s.estimateDuration(deliveryKey{address, true})
 		expected := max(duration, fastest, minDeliveryDuration) * time.Duration(pendingCount+1)
 		if address == s.LowPriorityExporter && !s.config.IsDirect {
-			return sparedChunkFactor * expected
+			// That gives it about one of the uncommitted chunks, and more while the others limit the rate.
+			return time.Duration(s.SelectUncommittedChunkCount()) * expected
 		}
 		return expected
 	})

@@ -102,6 +102,9 @@ func (s *Session) measureReceivers(elapsed time.Duration) {
 		s.downloadSpeeds.recordTime(address, s.calls.Now, elapsed, slices.ContainsFunc(s.Items, func(item *Item) bool {
 			return slices.Contains(s.ListDownloaders(item), address)
 		}))
+		if measured := s.downloadSpeeds[address]; measured.busyTime >= minMeasuredTime {
+			s.peakDownloadRate.recordRate(s.calls.Now, measured.getBytesPerSecond())
+		}
 	}
 }
 
@@ -109,6 +112,9 @@ func (s *Session) measureReceivers(elapsed time.Duration) {
 func (s *Session) GetReceiverSlowness(address clusterpb.PeerAddress) float64 {
 	return s.downloadSpeeds.getSlowness(address, s.receivers)
 }
+
+// GetPeakDownloadRate returns the most bytes per second that a receiver has lately downloaded, or 0 if that is not known.
+func (s *Session) GetPeakDownloadRate() float64 { return s.peakDownloadRate.getBytesPerSecond() }
 
 // startStaging makes every receiver download file, which the exporter holds for item.
 func (s *Session) startStaging(item *Item, file *clusterpb.File) {
@@ -122,7 +128,7 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 			IsForwarded:  slices.Contains(slices.Collect(maps.Values(senders)), address),
 		}
 		if senders[address] != item.exporter {
-			request.Forwarder = senders[address].Encode()
+			request.Forwarder, request.ForwarderTimeoutMs = senders[address].Encode(), s.selectForwarderTimeoutMs()
 		}
 		stage := &stage{address: address, sender: senders[address], request: request}
 		item.stages = append(item.stages, stage)

@@ -14,6 +14,8 @@ const (
 	// any. A slow node is then tried again.
 	speedWindow   = 2 * minMeasuredTime
 	speedLifetime = 30 * time.Second
+	// A peak rate covers one to two times peakPeriod.
+	peakPeriod = 10 * time.Second
 )
 
 // speed measures one node during the time in which it has work.
@@ -69,3 +71,18 @@ func (s speeds) getSlowness(address clusterpb.PeerAddress, all []clusterpb.PeerA
 	slices.Sort(rates)
 	return rates[(len(rates)-1)/2] / max(s[address].getBytesPerSecond(), 1)
 }
+
+// peakRate is the highest of the recent rates, in bytes per second.
+type peakRate struct {
+	current, previous float64
+	periodStartedAt   time.Time
+}
+
+func (p *peakRate) recordRate(now time.Time, bytesPerSecond float64) {
+	if now.Sub(p.periodStartedAt) >= peakPeriod {
+		*p = peakRate{previous: p.current, periodStartedAt: now}
+	}
+	p.current = max(p.current, bytesPerSecond)
+}
+
+func (p *peakRate) getBytesPerSecond() float64 { return max(p.current, p.previous) }

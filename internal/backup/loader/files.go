@@ -22,7 +22,7 @@ const (
 type File struct {
 	// Name starts each error about the file.
 	Name   string
-	Format recordfile.Format
+	Layout recordfile.Layout
 	Open   func() (io.ReadCloser, error)
 	// IsPipe is true if a read can wait for another process.
 	IsPipe bool
@@ -67,7 +67,7 @@ func (l *Loader) addFile(file File, firstSequence uint64) bool {
 		return submitBlock(recordfile.Block{}, err)
 	}
 	defer input.Close()
-	reader, err := recordfile.NewReader(countingReader{input, &l.inputBytes}, file.Format)
+	reader, err := recordfile.NewReader(countingReader{input, &l.inputBytes}, file.Layout)
 	if err != nil {
 		return submitBlock(recordfile.Block{}, err)
 	}

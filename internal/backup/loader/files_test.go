@@ -40,7 +40,7 @@ func countConcurrentLongRecords(t *testing.T, isPipe bool, timeout time.Duration
 	}
 	var files []File
 	for range fileCount {
-		files = append(files, File{Format: recordfile.CSV, IsPipe: isPipe, Open: func() (io.ReadCloser, error) {
+		files = append(files, File{Layout: recordfile.Layout{Format: recordfile.CSV}, IsPipe: isPipe, Open: func() (io.ReadCloser, error) {
 			start := strings.NewReader("key,value\nkey," + strings.Repeat("v", 9<<20))
 			return io.NopCloser(io.MultiReader(start, callbackReader(waitInRecord), strings.NewReader("\n"))), nil
 		}})

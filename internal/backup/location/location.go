@@ -42,6 +42,9 @@ func Open(text string) (Location, error) {
 	switch scheme, path, hasScheme := strings.Cut(text, "://"); {
 	case text == "":
 		return nil, errors.New("the location is empty; expected a directory or s3://BUCKET/PREFIX")
+	// As a directory, a mistyped bucket would keep the backups on this machine without any error.
+	case !hasScheme && strings.HasPrefix(strings.ToLower(text), "s3:"):
+		return nil, fmt.Errorf("location %q is not of the form s3://BUCKET/PREFIX; start a directory of that name with ./", text)
 	case !hasScheme:
 		return &directory{path: text}, nil
 	case scheme == "s3":

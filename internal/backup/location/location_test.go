@@ -191,6 +191,7 @@ func TestInvalidLocationIsRefused(t *testing.T) {
 	s3server.SetEnvironment(t, "127.0.0.1:1")
 	for text, expectedCause := range map[string]string{
 		"": "is empty", "gs://bucket": "neither a directory nor", "s3://": "Bucket name", "s3://a/b": "Bucket name", "s3://bucket": "AWS_ENDPOINT_URL",
+		"s3:/bucket/prefix": "not of the form", "s3:bucket": "not of the form",
 	} {
 		if _, err := Open(text); err == nil || !strings.Contains(err.Error(), expectedCause) {
 			t.Errorf("Open(%q) returned %v, expected an error with %q", text, err, expectedCause)

@@ -5,12 +5,12 @@ package statustext
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"slices"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/failuredomain"
 )
 
 // DescribeRole returns "leader", "follower", "learner" or, in a group without a leader, "voter" or "unknown".
@@ -70,11 +70,10 @@ func ListProblems(groups []*bulkmoverpb.GroupStatus) []string {
 			outages = append(outages, fmt.Sprintf("Group %d refuses writes for lack of disk space.", group.Id))
 		}
 		risks = append(risks, group.Conflicts...)
-		var voterAddresses []string
 		for _, node := range group.Nodes {
 			if node.FenceReason != "" {
 				risks = append(risks, fmt.Sprintf("Node %d is fenced: %s.", node.Id, node.FenceReason))
-			} else if !node.Live && group.LeaderNodeId != 0 {
+			} else if !node.Live && group.LeaderNodeId != 0 && !isWaitingToJoin(node) {
 				risks = append(risks,
 					fmt.Sprintf("Node %d of group %d does not answer at %s.", node.Id, group.Id, node.Address))
 			}
@@ -82,15 +81,48 @@ func ListProblems(groups []*bulkmoverpb.GroupStatus) []string {
 				risks = append(risks, fmt.Sprintf("Node %d has %s of free disk space, and writes need %s.",
 					node.Id, humanize.IBytes(node.FreeDiskBytes), humanize.IBytes(bulkmoverpb.MinFreeBytesForWrites)))
 			}
-			if node.Voter {
-				voterAddresses = append(voterAddresses, node.Address)
-			}
 		}
-		if host := FindCriticalHost(voterAddresses); host != "" {
-			risks = append(risks, fmt.Sprintf("Group %d loses its majority if host %s fails.", group.Id, host))
-		}
+		risks = append(risks, listMembershipRisks(group)...)
 	}
 	return append(outages, risks...)
+}
+
+// ListClusterProblems is ListProblems, followed by a sentence for each spare that is unavailable.
+func ListClusterProblems(cluster *bulkmoverpb.ClusterStatus) []string {
+	problems := ListProblems(cluster.Groups)
+	for _, spare := range cluster.Spares {
+		if spare.UnavailableReason != "" {
+			problems = append(problems, fmt.Sprintf("Spare %d is unavailable: %s.", spare.Id, spare.UnavailableReason))
+		}
+	}
+	return problems
+}
+
+func listMembershipRisks(group *bulkmoverpb.GroupStatus) (risks []string) {
+	if reason := cmp.Or(group.ReplacementWaitReason, group.ReplacementForecast); reason != "" {
+		risks = append(risks, fmt.Sprintf("In group %d, %s.", group.Id, reason))
+	}
+	for _, node := range group.Nodes {
+		if node.ReplacesNodeId == 0 {
+			continue
+		}
+		if err := failuredomain.Zone.CheckReplacement(group.Nodes, node.ReplacesNodeId, node); err != nil && node.ReplicaId == 0 {
+			risks = append(risks, fmt.Sprintf("Group %d refuses node %d: %v.", group.Id, node.Id, err))
+		} else {
+			risks = append(risks, fmt.Sprintf("Node %d is replacing node %d of group %d.", node.Id, node.ReplacesNodeId, group.Id))
+		}
+	}
+	for _, kind := range failuredomain.Kinds {
+		if domain := kind.FindCritical(group.Nodes); domain != "" {
+			risks = append(risks, fmt.Sprintf("Group %d loses its majority if %s %s fails.", group.Id, kind.Name, domain))
+		}
+	}
+	return risks
+}
+
+// isWaitingToJoin reports whether node is a replacement that answers its group's leader, and has no replica yet.
+func isWaitingToJoin(node *bulkmoverpb.NodeStatus) bool {
+	return node.ReplacesNodeId != 0 && node.ReplicaId == 0 && node.DownMs == 0
 }
 
 // hasFullDisk is false for a node without a version, which has not reported its figures.
@@ -133,21 +165,6 @@ func describeOutage(group *bulkmoverpb.GroupStatus) string {
 	return fmt.Sprintf("Group %d is unavailable: the control group reaches %d of its %d nodes, and a leader needs %d. "+
 		"If only the links from the control leader have failed, the group still serves its clients.",
 		group.Id, liveCount, len(group.Nodes), len(group.Nodes)/2+1)
-}
-
-// FindCriticalHost returns a host that has several of a group's voters and without which the others are no majority,
-// or "". It ignores loopback, where a group can only be a test.
-func FindCriticalHost(voterAddresses []string) string {
-	voterCounts := map[string]int{}
-	for _, address := range voterAddresses {
-		host, _, _ := net.SplitHostPort(address)
-		voterCounts[host]++
-		isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
-		if count := voterCounts[host]; count > 1 && 2*count >= len(voterAddresses) && !isLoopback {
-			return host
-		}
-	}
-	return ""
 }
 
 // DescribeLimit returns what keeps a move that has not ended from going faster.

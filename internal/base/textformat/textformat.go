@@ -3,6 +3,7 @@ package textformat
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +21,14 @@ func EscapeText(text string) string {
 		return text
 	}
 	return strconv.Quote(text)
+}
+
+// AppendEscapedText appends the result of EscapeText.
+func AppendEscapedText(output, text []byte) []byte {
+	if slices.ContainsFunc(text, func(character byte) bool { return character < ' ' || character > '~' || character == '"' }) {
+		return append(output, EscapeText(string(text))...)
+	}
+	return append(output, text...)
 }
 
 // FormatByteRate returns a rate such as "80 MB/s".

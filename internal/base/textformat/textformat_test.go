@@ -25,3 +25,13 @@ func TestFormatMilliseconds(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendEscapedTextEqualsEscapeText(t *testing.T) {
+	for character := range 256 {
+		for _, text := range [][]byte{{byte(character)}, {'a', byte(character)}, {0xC3, byte(character)}} {
+			if actual, expected := string(AppendEscapedText([]byte("x"), text)), "x"+EscapeText(string(text)); actual != expected {
+				t.Errorf("text %q gave %q, expected %q", text, actual, expected)
+			}
+		}
+	}
+}

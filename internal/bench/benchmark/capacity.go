@@ -73,11 +73,15 @@ func findLoadAtCPUShare(targetShare float64, measureShare func(offered float64) 
 // selectMovingFactor returns the multiple of MovingRates that SourceLoad or SourceCPU asks for, or else 1.
 func (r *run) selectMovingFactor(ctx context.Context) (float64, error) {
 	seed := workload.DeriveSeed(r.Seed, ^uint64(r.index))
+	r.isSearchingLoad = true
+	defer func() { r.isSearchingLoad = false }()
 	runNextStep := func(factor float64) (stepResult, error) {
 		seed++
 		return r.runStep(ctx, seed, factor)
 	}
 	switch {
+	case r.SourceCapacity > 0:
+		return r.SourceLoad * r.SourceCapacity / (r.MovingRates.Reads + r.MovingRates.Writes), nil
 	case r.SourceLoad > 0:
 		capacity, err := findCapacity(func(factor float64) (float64, error) {
 			result, err := runNextStep(factor)

@@ -100,6 +100,10 @@ type Config struct {
 	OverwriteRate uint64 `json:"overwrite_rate"`
 	// SourceLoad, unless it is 0, scales MovingRates to this multiple of the highest rates that the sources can serve.
 	SourceLoad float64 `json:"source_load"`
+	// SourceCapacity, unless it is 0, is taken for the sum of those highest rates. Runs then get equal traffic.
+	SourceCapacity float64 `json:"source_capacity,omitempty"`
+	// NeighborCommand, if set, starts a process that calls ServeNeighbors.
+	NeighborCommand []string `json:"-"`
 	// SourceCPU, unless it is 0, scales MovingRates until the busiest source's leader uses this share of its cores.
 	SourceCPU float64 `json:"source_cpu"`
 	// HotReads adds this many reads per second, over a hot set of HotSetSize bytes, to each moving partition.
@@ -220,6 +224,9 @@ func (c *Config) Validate() error {
 		errs = append(errs, fmt.Errorf(
 			"source CPU share is %v; it must be at least 0 and below 1, and needs traffic on the moving partitions",
 			c.SourceCPU))
+	}
+	if !(c.SourceCapacity >= 0 && c.SourceCapacity <= 1e9) || c.SourceCapacity > 0 && c.SourceLoad == 0 {
+		errs = append(errs, fmt.Errorf("capacity is %v requests/s; it must be 0 to 1e9, and needs a source load", c.SourceCapacity))
 	}
 	if c.SourceCPU > 0 && c.SourceLoad > 0 {
 		errs = append(errs, errors.New("source load and source CPU share both set the moving partitions' rates"))

@@ -84,18 +84,21 @@ func (g *generator) addStream(name string, stream workload.Stream) {
 	stream.Seed, stream.GetPhase = g.drawSeed(), g.getPhase
 	g.group.Go(func() error {
 		result, err := stream.Run(g.ctx)
-		if err != nil {
-			return err
+		if err == nil {
+			g.addResult(name, result)
 		}
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if merged := g.results[name]; merged != nil {
-			merged.Merge(result)
-		} else {
-			g.results[name] = result
-		}
-		return nil
+		return err
 	})
+}
+
+func (g *generator) addResult(name string, result *workload.StreamResult) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if merged := g.results[name]; merged != nil {
+		merged.Merge(result)
+	} else {
+		g.results[name] = result
+	}
 }
 
 // The operations that latencies are reported for, and the suffixes of stream names.

@@ -99,8 +99,8 @@ func (r *run) performMove(ctx context.Context, moveIndex int, onProgress func(*b
 	result.KeyCount, result.LogicalBytes = r.moving[moveIndex].GetLiveTotals()
 	result.Rate = float64(result.LogicalBytes) / 1e6 / result.Seconds
 	result.KeysPerSecond = float64(result.KeyCount) / result.Seconds
-	r.printf("Move %d: complete after %.2f s at %.1f MB/s, cutover %.1f ms",
-		result.ID, result.Seconds, result.Rate, result.CutoverMs)
+	r.printf("Move %d: complete after %.2f s at %.1f MB/s, cutover %.1f ms; %s",
+		result.ID, result.Seconds, result.Rate, result.CutoverMs, result.describeTimeline())
 	return nil
 }
 
@@ -137,6 +137,7 @@ func (r *run) waitUntilAcknowledged(
 			State:       strings.ToLower(strings.TrimPrefix(progress.GetState().String(), "MOVE_STATE_")),
 			CopiedBytes: progress.GetCopiedBytes(), LimitedBy: progress.GetLimitedBy(),
 		}
+		result.recordCopiedShares(progress, sample.Seconds)
 		if isCompleted || time.Since(lastSample) >= moveSampleInterval {
 			result.Samples, lastSample = append(result.Samples, sample), time.Now()
 		}
@@ -151,6 +152,29 @@ func (r *run) waitUntilAcknowledged(
 			return err
 		}
 	}
+}
+
+// copiedShares mark the end of a move's start, its middle, the start of its tail, and the end of its copy.
+var copiedShares = []float64{0.02, 0.1, 0.5, 0.9, 1}
+
+func (m *MoveResult) recordCopiedShares(progress *bulkmoverpb.MoveProgress, seconds float64) {
+	share := float64(progress.GetCopiedBytes()) / float64(max(progress.GetTotalBytes(), 1))
+	switch progress.GetState() {
+	case bulkmoverpb.MoveState_MOVE_STATE_CATCHING_UP, bulkmoverpb.MoveState_MOVE_STATE_CUTOVER, bulkmoverpb.MoveState_MOVE_STATE_COMPLETED:
+		share = 1
+	}
+	for len(m.CopiedSeconds) < len(copiedShares) && share >= copiedShares[len(m.CopiedSeconds)] {
+		m.CopiedSeconds = append(m.CopiedSeconds, seconds)
+	}
+}
+
+// describeTimeline returns the seconds from the command to each phase's end.
+func (m *MoveResult) describeTimeline() string {
+	var text strings.Builder
+	for index, seconds := range m.CopiedSeconds {
+		fmt.Fprintf(&text, "%.0f%% %.2f, ", 100*copiedShares[index], seconds)
+	}
+	return fmt.Sprintf("timeline in s: %sacknowledged %.2f, every replica %.2f", &text, m.AcknowledgedSeconds, m.Seconds)
 }
 
 // waitUntilReplicated waits until every live destination replica holds a completed move. The source

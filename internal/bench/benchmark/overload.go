@@ -9,7 +9,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
-	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
 
 const (
@@ -138,11 +137,8 @@ func RunOverload(ctx context.Context, config OverloadConfig) (report *OverloadRe
 		return nil, err
 	}
 	senderConfig := config
-	if e.local != nil {
-		senderConfig.Endpoints, senderConfig.ClusterID = e.local.GetEndpoints(), e.local.GetClusterID()
-		senderConfig.CertificateDirectory = e.local.GetCertificateDirectory(security.RoleAdmin)
-	}
-	sender, err := startOverloadProcess(ctx, senderConfig)
+	senderConfig.ClusterConfig = e.describeConnection(config.ClusterConfig)
+	sender, err := startOverloadProcess(ctx, config.SenderCommand, overloadGreeting{senderConfig, config.Binary})
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+
+	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 )
 
 // overloadStep is a request to the process that sends an overload. The steps come once each, in this order.
@@ -32,15 +34,15 @@ type overloadAnswer struct {
 	Error string
 }
 
-// overloadProcess is a child process that runs ServeOverload.
+// overloadProcess is a child process that runs ServeOverload or ServeNeighbors.
 type overloadProcess struct {
 	command *exec.Cmd
 	input   io.WriteCloser
 	answers *json.Decoder
 }
 
-func startOverloadProcess(ctx context.Context, config OverloadConfig) (*overloadProcess, error) {
-	command := exec.CommandContext(ctx, config.SenderCommand[0], config.SenderCommand[1:]...)
+func startOverloadProcess(ctx context.Context, arguments []string, greeting any) (*overloadProcess, error) {
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stderr, command.WaitDelay = os.Stderr, adminTimeout
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // It drops its partition.
 	input, inputError := command.StdinPipe()
@@ -52,10 +54,19 @@ func startOverloadProcess(ctx context.Context, config OverloadConfig) (*overload
 		return nil, err
 	}
 	p := &overloadProcess{command: command, input: input, answers: json.NewDecoder(output)}
-	if err := json.NewEncoder(input).Encode(overloadGreeting{config, config.Binary}); err != nil {
+	if err := json.NewEncoder(input).Encode(greeting); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
 	return p, nil
+}
+
+// describeConnection returns config with the fields by which another process reaches the cluster.
+func (e *environment) describeConnection(config ClusterConfig) ClusterConfig {
+	if e.local != nil {
+		config.Endpoints, config.ClusterID = e.local.GetEndpoints(), e.local.GetClusterID()
+		config.CertificateDirectory = e.local.GetCertificateDirectory(security.RoleAdmin)
+	}
+	return config
 }
 
 // call performs a step, and decodes its answer into value, which may be nil.
@@ -69,7 +80,7 @@ func (p *overloadProcess) call(step overloadStep, value any) error {
 		err = errors.New(answer.Error)
 	}
 	if err != nil {
-		return fmt.Errorf("step %s of the overload's process: %w", step, err)
+		return fmt.Errorf("step %s of the second process: %w", step, err)
 	}
 	return nil
 }
@@ -96,7 +107,13 @@ func ServeOverload(ctx context.Context, input io.Reader, output io.Writer) (err 
 		return err
 	}
 	defer func() { err = errors.Join(err, sender.stopTraffic(), sender.environment.close()) }()
-	for _, expected := range []overloadStep{stepCapacity, stepStart, stepMark, stepStop, stepVerify} {
+	return serveSteps(requests, output, []overloadStep{stepCapacity, stepStart, stepMark, stepStop, stepVerify},
+		func(step overloadStep) (any, error) { return sender.performStep(ctx, step) })
+}
+
+// serveSteps answers each of steps as it is requested. It ends after the first that fails, or with requests.
+func serveSteps(requests *json.Decoder, output io.Writer, steps []overloadStep, perform func(overloadStep) (any, error)) error {
+	for _, expected := range steps {
 		var step overloadStep
 		if err := requests.Decode(&step); errors.Is(err, io.EOF) {
 			return nil
@@ -105,7 +122,7 @@ func ServeOverload(ctx context.Context, input io.Reader, output io.Writer) (err 
 		}
 		var answer overloadAnswer
 		var stepError error
-		if answer.Value, stepError = sender.performStep(ctx, step); stepError != nil {
+		if answer.Value, stepError = perform(step); stepError != nil {
 			answer.Error = stepError.Error()
 		}
 		if err := json.NewEncoder(output).Encode(answer); err != nil || stepError != nil {

@@ -36,6 +36,8 @@ type ReliefReport struct {
 	// ServedShares has the share of the hot partition's requests that succeeded in each period.
 	ServedShares [3]Number        `json:"served_shares"`
 	Neighbors    []NeighborRatios `json:"neighbors"`
+	// ServedSharesBySecond starts at the command.
+	ServedSharesBySecond []Number `json:"served_shares_by_second"`
 	// SendDelayP99Ms is the generator's own share of the latencies.
 	SendDelayP99Ms Number `json:"send_delay_p99_ms"`
 	CheckFailure   string `json:"check_failure,omitempty"`
@@ -46,6 +48,8 @@ type NeighborRatios struct {
 	Stream        string    `json:"stream"`
 	BaselineP99Ms Number    `json:"baseline_p99_ms"`
 	Ratios        [3]Number `json:"p99_ratios"`
+	// P99MsBySecond starts at the command.
+	P99MsBySecond []Number `json:"p99_ms_by_second"`
 }
 
 // RunRelief offers one graph partition config.SourceLoad times what its group can serve. It then splits the partition by
@@ -174,13 +178,20 @@ func (r *ReliefReport) summarizeStreams(streams map[string]*workload.StreamResul
 				return Number(streams[name].Latencies.SumRange(periodStarts[period], periodStarts[period+1]).GetQuantile(0.99))
 			}
 			baseline := getP99(0)
-			r.Neighbors = append(r.Neighbors, NeighborRatios{name, baseline, [3]Number{getP99(1) / baseline, getP99(2) / baseline, getP99(3) / baseline}})
+			row := NeighborRatios{Stream: name, BaselineP99Ms: baseline, Ratios: [3]Number{getP99(1) / baseline, getP99(2) / baseline, getP99(3) / baseline}}
+			for second := periodStarts[2]; second < periodStarts[4]; second++ {
+				row.P99MsBySecond = append(row.P99MsBySecond, Number(streams[name].Latencies.SumRange(second, second+1).GetQuantile(0.99)))
+			}
+			r.Neighbors = append(r.Neighbors, row)
 		}
 	}
 	for period := range r.ServedShares {
 		r.ServedShares[period] = computeServedShare(hot, periodStarts[period+1], periodStarts[period+2])
 	}
 	commandStart, end := periodStarts[2], periodStarts[4]
+	for second := commandStart; second < end; second++ {
+		r.ServedSharesBySecond = append(r.ServedSharesBySecond, computeServedShare(hot, second, second+1))
+	}
 	r.ReliefSeconds, r.SendDelayP99Ms = findRelief(hot, commandStart, end), computeSendDelayP99(streams)
 	r.WriteGapMs = 1000 * streams[formatMovingStream(0)+"/probe"].GetLongestGap(time.Unix(commandStart, 0), time.Unix(end, 0)).Seconds()
 }

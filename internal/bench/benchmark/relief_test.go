@@ -25,3 +25,21 @@ func TestReliefNeedsFiveServedSecondsInARow(t *testing.T) {
 		t.Errorf("the relief is after %v s, expected none", seconds)
 	}
 }
+
+// The final scan of the other partitions passes only with the models that the second process has returned.
+func TestReliefCommandChecksTheAnswersOfBothProcesses(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	stdout, _ := executeCommand(t, directory, "bench relief --json --tls --capacity 400 --size 1MB --other-size 1MB "+
+		"--reads 100 --writes 50 --baseline 1s --after 1s --settle-timeout 1s")
+	report := decodeReport[ReliefReport](t, stdout)
+	if report.CheckFailure != "" || report.OfferedRate != 600 || report.MovedBytes == 0 || len(report.Neighbors) != 4 {
+		t.Fatalf("the report is %+v; expected 600 requests/s, a move, four rows of neighbors and no check failure", report)
+	}
+	for _, row := range report.Neighbors {
+		if !(row.BaselineP99Ms > 0) || len(row.P99MsBySecond) != len(report.ServedSharesBySecond) {
+			t.Errorf("the neighbors' row is %+v; expected a baseline, and %d seconds", row, len(report.ServedSharesBySecond))
+		}
+	}
+	expectEntries(t, directory)
+}

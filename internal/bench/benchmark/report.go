@@ -116,10 +116,12 @@ type MoveResult struct {
 	// Seconds runs from the command until every live destination replica is current.
 	Seconds             float64 `json:"seconds"`
 	AcknowledgedSeconds float64 `json:"acknowledged_seconds"`
-	Rate                float64 `json:"mb_per_second"`
-	RooflineRate        float64 `json:"roofline_mb_per_second,omitempty"`
-	KeysPerSecond       float64 `json:"keys_per_second"`
-	CutoverMs           float64 `json:"cutover_ms"`
+	// CopiedSeconds has, for each of copiedShares, the time at which the status first showed that share as copied.
+	CopiedSeconds []float64 `json:"copied_seconds"`
+	Rate          float64   `json:"mb_per_second"`
+	RooflineRate  float64   `json:"roofline_mb_per_second,omitempty"`
+	KeysPerSecond float64   `json:"keys_per_second"`
+	CutoverMs     float64   `json:"cutover_ms"`
 	// WriteGapMs covers the move and the period after. It is 0 for an idle run.
 	WriteGapMs float64 `json:"write_gap_ms"`
 	// CutoverLatencies describe the destination just after this move's cutover.

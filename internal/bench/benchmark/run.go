@@ -23,6 +23,8 @@ type run struct {
 	result *RunResult
 	// moveStart is a whole Unix second, and is fixed before the traffic starts. It is zero in selectMovingFactor.
 	moveStart time.Time
+	// isSearchingLoad is true during selectMovingFactor.
+	isSearchingLoad bool
 	// killedNodeID is 0 until this run applies its fault.
 	killedNodeID atomic.Uint64
 	// phases is empty unless hasSuspensions.
@@ -120,26 +122,19 @@ func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Du
 		return nil
 	}
 	// Separate connections keep the overwrites from queueing ahead of the measured requests.
-	otherStore, otherError := traffic.newClient()
 	movingStore, movingError := traffic.newClient()
 	overwriteStore, overwriteError := traffic.newClient()
 	historyStore, historyError := traffic.newClient(client.WithoutRetries())
+	var otherError error
+	if r.usesNeighborProcess() {
+		otherError = r.startNeighborProcess(traffic)
+	} else {
+		otherError = r.startOtherTraffic(traffic, warmup)
+	}
 	if err := errors.Join(otherError, movingError, overwriteError, historyError); err != nil {
 		return err
 	}
-	shares, getRampFactor := computeShares(len(r.GroupIDs), r.Skew), newWarmupRamp(warmup)
-	for index, p := range r.others {
-		template := workload.Stream{Store: otherStore, Model: p.Model, GetRateFactor: getRampFactor}
-		if _, incoming := r.result.listMovesOfGroup(p.initialGroup); len(incoming) > 0 && r.hasJump() &&
-			!r.moveStart.IsZero() {
-			template.GetRateFactor = func(now time.Time) float64 { return getRampFactor(now) * r.getJumpFactor(now) }
-		}
-		factor := shares[index/otherPartitionCount] * float64(len(r.GroupIDs)) / otherPartitionCount
-		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, r.OtherRates.scale(factor))
-		if r.Kill != "" && index%otherPartitionCount == 0 {
-			traffic.addStream(formatGroupStream(p.initialGroup)+"/probe", workload.NewProbe(otherStore, p.Model, 0))
-		}
-	}
+	getRampFactor := newWarmupRamp(warmup)
 	for moveIndex, p := range r.moving {
 		name := formatMovingStream(moveIndex)
 		outgoing, _ := r.result.listMovesOfGroup(r.result.Moves[moveIndex].SourceGroup)
@@ -161,6 +156,27 @@ func (r *run) startTraffic(traffic *generator, movingRates Rates, warmup time.Du
 		})
 		if !r.moveStart.IsZero() {
 			traffic.addHistory(historyStore, p.Partition, r.moveStart)
+		}
+	}
+	return nil
+}
+
+func (r *run) startOtherTraffic(traffic *generator, warmup time.Duration) error {
+	otherStore, err := traffic.newClient()
+	if err != nil {
+		return err
+	}
+	shares, getRampFactor := computeShares(len(r.GroupIDs), r.Skew), newWarmupRamp(warmup)
+	for index, p := range r.others {
+		template := workload.Stream{Store: otherStore, Model: p.Model, GetRateFactor: getRampFactor}
+		if _, incoming := r.result.listMovesOfGroup(p.initialGroup); len(incoming) > 0 && r.hasJump() &&
+			!r.moveStart.IsZero() {
+			template.GetRateFactor = func(now time.Time) float64 { return getRampFactor(now) * r.getJumpFactor(now) }
+		}
+		factor := shares[index/otherPartitionCount] * float64(len(r.GroupIDs)) / otherPartitionCount
+		traffic.addReadsAndWrites(formatGroupStream(p.initialGroup), template, r.OtherRates.scale(factor))
+		if r.Kill != "" && index%otherPartitionCount == 0 {
+			traffic.addStream(formatGroupStream(p.initialGroup)+"/probe", workload.NewProbe(otherStore, p.Model, 0))
 		}
 	}
 	return nil

@@ -108,6 +108,9 @@ func (b *textBuilder) addMoves(run *RunResult) {
 			float64(move.LogicalBytes)/1e6, float64(move.StoredBytes)/1e6, move.Seconds, move.Rate, move.RooflineRate,
 			move.KeysPerSecond, move.CutoverMs, move.WriteGapMs, move.describeMainLimit())
 	}
+	for _, move := range run.Moves {
+		b.addLine("move %d: %s", move.ID, move.describeTimeline())
+	}
 	if kill := run.Kill; kill != nil {
 		b.addLine("node %d had the fault %s from %.1f s to %.1f s, and was current at %.1f s",
 			kill.NodeID, kill.Kind, kill.KilledAtSeconds, kill.RestartedAtSeconds, kill.CurrentAtSeconds)

@@ -49,6 +49,13 @@ func (m *Model) EncodeCheckpoint(ctx context.Context, store Store) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
+	return m.encodeState(identity)
+}
+
+// EncodeState returns the state of a loaded model, for ReplaceState in another process. No request may be in flight.
+func (m *Model) EncodeState() ([]byte, error) { return m.encodeState(checkpointIdentity{}) }
+
+func (m *Model) encodeState(identity checkpointIdentity) ([]byte, error) {
 	saved := checkpoint{Identity: identity, LiveKeyCount: m.liveKeyCount.Load(), LiveBytes: m.liveBytes.Load()}
 	for i := range m.shards {
 		for index, state := range m.shards[i].keys {
@@ -59,19 +66,44 @@ func (m *Model) EncodeCheckpoint(ctx context.Context, store Store) ([]byte, erro
 		}
 	}
 	var encoded bytes.Buffer
-	err = gob.NewEncoder(&encoded).Encode(saved)
+	err := gob.NewEncoder(&encoded).Encode(saved)
 	return encoded.Bytes(), err
 }
 
 // RestoreCheckpoint replaces Load or Resume on a new model, without a scan. It reports false and changes
 // nothing if encoded belongs to another dataset, or if the partition was written after EncodeCheckpoint.
 func (m *Model) RestoreCheckpoint(ctx context.Context, store Store, encoded []byte) (bool, error) {
-	var saved checkpoint
-	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&saved); err != nil {
-		return false, fmt.Errorf("decode the model checkpoint of partition %q: %w", m.Partition, err)
+	saved, err := m.decodeCheckpoint(encoded)
+	if err != nil {
+		return false, err
 	}
 	if identity, err := m.readIdentity(ctx, store); err != nil || identity != saved.Identity {
 		return false, err
+	}
+	m.adoptCheckpoint(saved)
+	return true, nil
+}
+
+// ReplaceState takes the result of EncodeState for the same dataset. No request may be in flight.
+func (m *Model) ReplaceState(encoded []byte) error {
+	saved, err := m.decodeCheckpoint(encoded)
+	if err == nil {
+		m.adoptCheckpoint(saved)
+	}
+	return err
+}
+
+func (m *Model) decodeCheckpoint(encoded []byte) (saved checkpoint, _ error) {
+	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&saved); err != nil {
+		return saved, fmt.Errorf("decode the model checkpoint of partition %q: %w", m.Partition, err)
+	}
+	return saved, nil
+}
+
+func (m *Model) adoptCheckpoint(saved checkpoint) {
+	for index := range m.shards {
+		clear(m.shards[index].keys)
+		clear(m.shards[index].successors)
 	}
 	m.liveKeyCount.Store(saved.LiveKeyCount)
 	m.liveBytes.Store(saved.LiveBytes)
@@ -81,5 +113,4 @@ func (m *Model) RestoreCheckpoint(ctx context.Context, store Store, encoded []by
 	for _, write := range saved.Writes {
 		m.getShard(write.Index).successors[writeID{write.Index, write.Generation}] = write.Successor
 	}
-	return true, nil
 }

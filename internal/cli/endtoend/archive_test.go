@@ -42,6 +42,16 @@ func TestReleaseArchiveHasNoBrokenLink(t *testing.T) {
 	if err != nil {
 		t.Fatalf("the script failed: %v\n%s", err, output)
 	}
+	requireValidLinks(t, directory)
+}
+
+// The archive lacks the bug notes.
+func TestJournalHasNoBrokenLink(t *testing.T) {
+	t.Parallel()
+	requireValidLinks(t, filepath.Join(repositoryRoot, "journal"))
+}
+
+func requireValidLinks(t *testing.T, directory string) {
 	linkCount := 0
 	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".md" {
@@ -57,5 +67,5 @@ func TestReleaseArchiveHasNoBrokenLink(t *testing.T) {
 		}
 		return nil
 	}))
-	requireEqual(t, "the archive has links", linkCount > 0, true)
+	requireEqual(t, directory+" has links", linkCount > 0, true)
 }

@@ -38,6 +38,7 @@ func (u user) checkBackupCommands(location, name string) {
 	u.requireFailure("already exists", "backup", "restore", location, name, "--group", 2)
 
 	u.requireFields(u.fetchObject("backup", "create", name, location, "--full"), object{"is_incremental": false})
+	u.requireFailure(`no finished backup of partition "typo"`, "backup", "prune", location, "--keep", 1, "--partition", "typo")
 	for _, isDryRun := range []string{"--dry-run=true", "--dry-run=false"} {
 		pruned := u.fetchObject("backup", "prune", location, "--keep", 1, isDryRun)
 		requireEqual(u.t, "the number of deleted backups", len(pruned.getList("deleted")), 2)
@@ -74,7 +75,7 @@ func TestBackupOfAllPartitionsRestoresIntoAnotherCluster(t *testing.T) {
 	requireEqual(t, "the number of backups", len(u.fetchList("backup", "create", "--all", location)), 3)
 
 	other := user{shared, t}
-	other.requireFailure("several partitions", "backup", "restore", location, "all/unknown", "--group", 1)
+	other.requireFailure(`no finished backup of partition "all/unknown"; it has backups of "a", "b", "empty".`, "backup", "restore", location, "all/unknown", "--group", 1)
 	slow := other.newCommand("backup", "restore", location, "all/a", "--partition", "a", "--group", 1, "--max-rate", "10KB/s")
 	requireNoError(t, slow.Start())
 	waitUntil(t, "the restore has begun", func() bool {

@@ -39,6 +39,11 @@ func TestNodeExportToClosedPipeLeavesNoCopy(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "the number of temporary entries", len(entries), 0)
 	requireContains(t, stderr.String(), "broken pipe")
+
+	// A terminal shows both streams.
+	combined, err := u.newCommand("node", "export", u.Nodes[3].DataDirectory, "p").CombinedOutput()
+	requireNoError(t, err)
+	requireContains(t, string(combined), "\"}\nExported 10 records")
 }
 
 func TestTransferFailsIfItsPartitionIsCreatedAgain(t *testing.T) {

@@ -44,8 +44,18 @@ func TestLoadKeepsTheLastRecordOfEachKey(t *testing.T) {
 	files, err := os.ReadDir(temporaryDirectory)
 	requireNoError(t, err)
 	requireEqual(t, "the number of temporary files", len(files), 0)
+}
 
-	u.requireFields(u.fetchObject("load", "loaded empty", writeInputFile(t, "header.csv", "key,value\n"), "--group", 1), object{"key_count": 0})
+func TestLoadAndImportReadNamedColumns(t *testing.T) {
+	u, name := useSharedCluster(t), "named columns"
+	first, columns := writeInputFile(t, "first.csv", "id,name,email\n1,a,a@example.org\n"), []any{"--key-column", "id", "--value-column", "email"}
+	u.requireFailure("pass --key-column", "load", name, first)
+	loaded := u.fetchObject(append([]any{"load", name, first}, columns...)...)
+	u.requireFields(u.fetchObject("partition", "show", name), object{"group": loaded["group"], "key_count": 1})
+	u.runCommand(append([]any{"import", name, writeInputFile(t, "second.tsv.gz", "email\tid\nb\t2\n")}, columns...)...)
+	u.runCommand("import", name, writeInputFile(t, "third.txt.gz", `{"key":"3","value":"c"}`))
+	u.runCommand("import", name, writeInputFile(t, "empty.jsonl", ""))
+	u.requireExport(name, `{"key":"1","value":"a@example.org"}`+"\n"+`{"key":"2","value":"b"}`+"\n"+`{"key":"3","value":"c"}`+"\n")
 }
 
 func TestLoadOfSeveralChunksEqualsItsImport(t *testing.T) {
@@ -63,6 +73,9 @@ func TestRefusedLoadCreatesNothing(t *testing.T) {
 	invalid := writeInputFile(t, "invalid.csv", "key,value\n"+strings.Repeat("a,1\n", 300000)+"b\n"+strings.Repeat(",1\n", 300000))
 	u.requireFailure(fmt.Sprintf("file %q: line 300002: the row ends", invalid),
 		"load", "refused", valid, invalid, writeInputFile(t, "later.csv", "title\n"), "--group", 1)
+	u.requireFailure(`empty.jsonl" has no records`, "load", "refused", writeInputFile(t, "empty.jsonl", ""), "--group", 1)
+	u.requireFailure(`header.csv" has no records`, "load", "refused", writeInputFile(t, "header.csv", "key,value\n"), "--group", 1)
+	u.requireExit(u.newCommand("load", "refused", valid, "--group", 0), 2, "numbered from 1")
 	u.requireFailure("no such file", "load", "refused", valid, valid+".csv", "--group", 1)
 	u.requireFailure("data group 99 does not exist", "load", "refused", valid, "--group", 99)
 	u.requireFailure("--temporary-directory", "load", "refused", valid, "--group", 1, "--temporary-directory", valid)

@@ -47,6 +47,9 @@ func (g *callGroup) admitCall(call *bulkmoverpb.CallBatch_Call, now time.Time) (
 	admitted.ticket, admission = s.handler.Shares.Admit(now, fairshare.Call{
 		RangeName: stream.lastPartition, Kind: kind, RequestBytes: len(call.Request), Starter: g, Payload: call,
 	})
+	if admission != fairshare.Started {
+		stream.excessCount++
+	}
 	switch admission {
 	case fairshare.Queued:
 		s.runningBytes.Add(itemOverheadBytes - workerBytes)

@@ -1,8 +1,14 @@
 package multiplex
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +20,9 @@ import (
 
 // Each of these tags is one byte: a field number and the type for bytes.
 const recordsTag, keyTag, valueTag = 1<<3 | 2, 1<<3 | 2, 2<<3 | 2
+
+// A field of at most maxOneByteLength has fieldHeaderBytes before its content.
+const fieldHeaderBytes, maxOneByteLength = 2, 127
 
 // ScanPage is a ScanResponse whose records are encoded as they are added. A Handler may return it in place of one.
 type ScanPage struct {
@@ -33,6 +42,10 @@ func (p ScanPage) AddRecord(key, value []byte) { *p.records = AppendScanRecord(*
 
 // AppendScanRecord appends one element of ScanResponse.records in wire format. key is not empty.
 func AppendScanRecord(encoded, key, value []byte) []byte {
+	if recordBytes := 2*fieldHeaderBytes + len(key) + len(value); recordBytes <= maxOneByteLength && len(value) > 0 {
+		encoded = append(append(encoded, recordsTag, byte(recordBytes), keyTag, byte(len(key))), key...)
+		return append(append(encoded, valueTag, byte(len(value))), value...)
+	}
 	recordBytes := 1 + protowire.SizeBytes(len(key))
 	if len(value) > 0 {
 		recordBytes += 1 + protowire.SizeBytes(len(value))
@@ -62,13 +75,25 @@ func decodeResponse(encoded []byte, response proto.Message) error {
 	if !isPage {
 		return proto.Unmarshal(encoded, response)
 	}
+	// The records can follow the other fields.
+	otherBytes := 0
+	for otherBytes < len(encoded) && encoded[otherBytes] != recordsTag {
+		_, _, fieldBytes := protowire.ConsumeField(encoded[otherBytes:])
+		if fieldBytes < 0 {
+			break
+		}
+		otherBytes += fieldBytes
+	}
+	if err := proto.Unmarshal(encoded[:otherBytes], page); err != nil {
+		return err
+	}
+	encoded = encoded[otherBytes:]
 	recordCount := 0
 	for record, rest := consumeBytesField(encoded, recordsTag); record != nil; record, rest = consumeBytesField(rest, recordsTag) {
 		recordCount++
 	}
-	page.Reset()
 	records := make([]bulkmoverpb.Record, recordCount)
-	page.Records = make([]*bulkmoverpb.Record, 0, recordCount)
+	page.Records = slices.Grow(page.Records, recordCount)
 	for index := range records {
 		fields, rest := consumeBytesField(encoded, recordsTag)
 		records[index].Key, fields = consumeBytesField(fields, keyTag)
@@ -80,10 +105,28 @@ func decodeResponse(encoded []byte, response proto.Message) error {
 	return proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, page)
 }
 
+// DecodeScanPage is the option of a unary call whose response is a ScanResponse. Its records then share one allocation.
+var DecodeScanPage = grpc.ForceCodecV2(scanPageCodec{encoding.GetCodecV2(grpcproto.Name)})
+
+type scanPageCodec struct{ encoding.CodecV2 }
+
+func (scanPageCodec) Unmarshal(data mem.BufferSlice, response any) error {
+	parts := make([][]byte, len(data))
+	for index, buffer := range data {
+		parts[index] = buffer.ReadOnlyData()
+	}
+	return decodeResponse(bytes.Join(parts, nil), response.(proto.Message)) // Join does not zero its result first.
+}
+
 // consumeBytesField returns nil and all of encoded unless that begins with a valid field that has tag.
 func consumeBytesField(encoded []byte, tag byte) (content, rest []byte) {
 	if len(encoded) == 0 || encoded[0] != tag {
 		return nil, encoded
+	}
+	if len(encoded) > 1 && encoded[1] <= maxOneByteLength {
+		if end := fieldHeaderBytes + int(encoded[1]); end <= len(encoded) {
+			return encoded[fieldHeaderBytes:end:end], encoded[end:]
+		}
 	}
 	content, length := protowire.ConsumeBytes(encoded[1:])
 	if length < 0 {

@@ -17,10 +17,15 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/workerpool"
 	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 // workerBytes is charged to each call in progress for its stack.
 const workerBytes = 8 << 10
+
+// No window bounds the cost of queueing and refusing a burst of thousands of calls. A stream therefore lets the node's other
+// work go first after each excessCallsPerYield.
+const excessCallsPerYield = 64
 
 // Handler serves the calls.
 type Handler struct {
@@ -98,6 +103,10 @@ func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
 		}
 		for calls := range slices.Chunk(batch.Calls, maxGroupCalls) {
 			s.startGroup(accepted, calls, time.Duration(batch.TimeoutMs)*time.Millisecond)
+			if accepted.excessCount >= excessCallsPerYield {
+				accepted.excessCount = 0
+				pacing.YieldToRequests()
+			}
 		}
 	}
 }
@@ -134,6 +143,8 @@ type serverStream struct {
 	groups sync.WaitGroup
 	// lastPartition is that of the latest call, which usually saves allocating its name. Only Serve's goroutine uses it.
 	lastPartition string
+	// excessCount is the number of calls that their share has queued or refused since the latest yield, likewise.
+	excessCount int
 
 	mutex                sync.Mutex
 	hasResults, hasSpace sync.Cond

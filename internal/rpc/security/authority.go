@@ -165,6 +165,11 @@ func (r Request) newTemplate(clusterID string) (*x509.Certificate, error) {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	for _, host := range r.Hosts {
+		// A wildcard covers the pods of a Kubernetes service.
+		if domain, isWildcard := strings.CutPrefix(host, "*."); isWildcard && net.ParseIP(domain) == nil && ValidateHost(domain) == nil {
+			template.DNSNames = append(template.DNSNames, host)
+			continue
+		}
 		if err := ValidateHost(host); err != nil {
 			return nil, err
 		}

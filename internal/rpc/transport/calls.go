@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -79,6 +80,8 @@ type callReservations struct {
 	limits *callLimits
 	// forwarded replaces request once the call waits for another node.
 	request, forwarded, response reservation
+	// lentBuffer, unless it is nil, is from BorrowBuffer.
+	lentBuffer atomic.Pointer[[]byte]
 }
 
 func (l *CallLimiter) newReservations(ctx context.Context) *callReservations {
@@ -103,6 +106,7 @@ func (l *CallLimiter) wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHa
 		reserved := l.newReservations(ctx)
 		defer reserved.request.release()
 		defer reserved.forwarded.release()
+		defer reserved.reclaimBuffer()
 		receive := func(request any) error {
 			if err := receiveOnlyRequest(ctx, request, &reserved.request, l.maxRequestBytes); err != nil {
 				return err
@@ -182,6 +186,22 @@ func ReserveResponse(ctx context.Context, totalBytes int) error {
 	}
 	// The excess saves a scan from updating the shared counter for each record.
 	return reserved.response.tryGrow(int64(totalBytes + smallResponseBytes))
+}
+
+// BorrowBuffer returns an empty buffer of at least capacity bytes for the response of the call that has ctx. It is reused
+// once that is encoded, so nothing else may refer to it.
+func BorrowBuffer(ctx context.Context, capacity int) []byte {
+	buffer := buffers.Get(capacity)
+	if reserved, isLimited := ctx.Value(callReservationsKey{}).(*callReservations); isLimited {
+		reserved.lentBuffer.Store(buffer)
+	}
+	return (*buffer)[:0]
+}
+
+func (r *callReservations) reclaimBuffer() {
+	if buffer := r.lentBuffer.Load(); buffer != nil {
+		buffers.Put(buffer)
+	}
 }
 
 // ReserveForwarding moves the request of the call that has ctx to the budget of forwarded calls, or returns a refusal.

@@ -183,6 +183,8 @@ type limitedConnection struct {
 	// progressAt is the latest stall check that found progress, and progressBytes is movedBytes at that time.
 	progressAt    time.Time
 	progressBytes int64
+	// measuredBytes is movedBytes at the latest MeasureClientRoundTrip.
+	measuredBytes int64
 }
 
 // connectionAddress passes a connection through gRPC, which gives each call the local address.

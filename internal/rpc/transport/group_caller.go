@@ -74,6 +74,13 @@ func (c *GroupCaller) NewStream(
 	return nil, status.Errorf(codes.Unimplemented, "GroupCaller does not support the streaming method %s", method)
 }
 
+type singleRoundKey struct{}
+
+// WithSingleRound makes a GroupCaller's call try each address once. It is for a group that is not expected to have a leader.
+func WithSingleRound(ctx context.Context) context.Context {
+	return context.WithValue(ctx, singleRoundKey{}, true)
+}
+
 type attemptResult struct {
 	address clusterpb.PeerAddress
 	reply   proto.Message
@@ -109,10 +116,12 @@ func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply 
 				results <- result
 			}()
 			timer.Reset(hedgeDelay)
-		} else {
+		} else if ctx.Value(singleRoundKey{}) == nil {
 			clear(tried)
 			timer.Reset(retryDelay)
 			retryDelay = min(2*retryDelay, maxRetryDelay)
+		} else if len(pending) == 0 {
+			return status.Errorf(codes.Unavailable, "call %s on the group's leader: no node leads (%s)", method, formatFailures(failures))
 		}
 		select {
 		case <-timer.C:
@@ -139,9 +148,13 @@ func (c *GroupCaller) Invoke(ctx context.Context, method string, request, reply 
 		}
 		if err := ctx.Err(); err != nil {
 			return status.Errorf(status.FromContextError(err).Code(), "call %s on the group's leader: %v (%s)",
-				method, err, cmp.Or(strings.Join(slices.Sorted(maps.Values(failures)), "; "), "no node answered"))
+				method, err, formatFailures(failures))
 		}
 	}
+}
+
+func formatFailures(failures map[clusterpb.PeerAddress]string) string {
+	return cmp.Or(strings.Join(slices.Sorted(maps.Values(failures)), "; "), "no node answered")
 }
 
 func (c *GroupCaller) invokeAddress(

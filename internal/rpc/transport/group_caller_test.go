@@ -131,3 +131,12 @@ func TestGroupCallerReturnsFinalErrors(t *testing.T) {
 		t.Errorf("error = %v; expected Canceled with the last failure and an unknown outcome", err)
 	}
 }
+
+func TestGroupCallerAsksEachNodeOnceInASingleRound(t *testing.T) {
+	first, second := startFixedPeer(t, bulkmoverpb.NewUnavailable("waiting")), startFixedPeer(t, bulkmoverpb.NewUnavailable("waiting"))
+	caller := newTestPool(t, testConfig).NewGroupCaller([]clusterpb.PeerAddress{first.address, second.address})
+	_, err := clustergrpc.NewPeerClient(caller).Propose(WithSingleRound(t.Context()), &clusterpb.Command{})
+	if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "waiting") || first.callCount.Load() != 1 || second.callCount.Load() != 1 {
+		t.Errorf("error = %v after %d and %d calls; expected Unavailable after one each", err, first.callCount.Load(), second.callCount.Load())
+	}
+}

@@ -233,7 +233,7 @@ func sendMessages(stream batchSender, batch []queuedMessage) error {
 	for _, queued := range batch {
 		batchBytes += queued.sizeBytes
 	}
-	buffer := buffers.Get(batchBytes)
+	buffer := buffers.Get(max(batchBytes, 1<<minPoolExponent))
 	defer buffers.Put(buffer)
 	request := &clusterpb.RaftBatch{Messages: make([][]byte, len(batch))}
 	unused := (*buffer)[:0]

@@ -102,7 +102,7 @@ func NewClientServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 // getRequiredRole returns the node role for any service that it does not list.
 func getRequiredRole(method string) security.Role {
 	switch method {
-	case bulkmoverpb.Admin_GetStatus_FullMethodName,
+	case bulkmoverpb.Admin_GetStatus_FullMethodName, bulkmoverpb.Admin_GetBalancerStatus_FullMethodName,
 		bulkmoverpb.Admin_GetPartition_FullMethodName, bulkmoverpb.Admin_ListPartitions_FullMethodName,
 		bulkmoverpb.Admin_GetMove_FullMethodName, bulkmoverpb.Admin_ListMoves_FullMethodName:
 		return security.RoleMonitor

@@ -10,7 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
-// The group replicates in order, and needs over 2 s for one batch of the largest size. See journal/bug-overload-delays-other-requests.md.
+// The group replicates in order, and needs over 2 s for one batch of the largest size. See journal/bugs/memory.md#overload-delays-other-requests.
 func TestKnownIssueLargeBatchOnASlowLinkDelaysOtherWrites(t *testing.T) {
 	const batchBytes, maxWriteGap = 32 << 20, 2 * time.Second
 	synctest.Test(t, func(t *testing.T) {

@@ -14,7 +14,7 @@ const FloorReportDelay = 10 * time.Second
 //
 // A log is proven if this process created it, if it reaches its sync marker, if it has an unspent shutdown token, or once
 // it has reached its vote floor. Any other log can be an old copy. Its replica is admitted only with the answers that
-// checkProof demands, and then supports no candidate whose log is behind the floor. See journal/bug-old-disk-votes.md.
+// checkProof demands, and then supports no candidate whose log is behind the floor. See journal/bugs/old-disks.md#old-disk-votes.
 type Proof struct {
 	IsProven bool
 	// IsCopied holds for a file copy until it is proven.

@@ -11,7 +11,7 @@ import (
 // getControlStart requires mutex.
 func (s *session) getControlStart() ownership.ControlStart {
 	return ownership.ControlStart{
-		Incarnation: s.Store.GetIncarnation(), UnprovenStartID: s.Store.GetUnprovenStartID(),
+		Incarnation: s.Store.GetIncarnation(), UnprovenStartID: s.getUnprovenStartID(), RebuildID: s.rebuild.GetId(),
 		ClusterVersion: s.getClusterVersion(), Origins: s.origins,
 	}
 }
@@ -43,7 +43,7 @@ func (s *session) authorizeCommand(target *group, command *clusterpb.Command) er
 		return err
 	}
 	if command.GetCreatePartition() != nil || command.GetDropPartition() != nil || command.GetPutMove() != nil ||
-		command.GetSplitPartition() != nil || command.GetBeginIncoming() != nil {
+		command.GetSplitPartition() != nil || command.GetMergePartitions() != nil || command.GetBeginIncoming() != nil {
 		status := target.getLatestPoll().status
 		if status == nil {
 			return bulkmoverpb.NewUnavailable("the control leader has yet to poll group %d", target.id)

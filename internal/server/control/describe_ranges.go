@@ -20,7 +20,7 @@ import (
 const verifiedRangeConcurrency = 4
 
 // describeRanges returns partition with the summaries of its ranges. It repeats its reads until their bounds cover all
-// keys, which they do not during a split.
+// keys, which they do not during a split or a merge.
 func (s *session) describeRanges(ctx context.Context, partition string) (*bulkmoverpb.Partition, error) {
 	retryContext, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
@@ -39,8 +39,10 @@ func (s *session) describeRanges(ctx context.Context, partition string) (*bulkmo
 				return err
 			})
 		}
-		if err := calls.Wait(); err != nil {
-			return nil, err
+		if err := calls.Wait(); s.isMergedRangeError(err, entries) && retryContext.Err() == nil {
+			continue
+		} else if err != nil {
+			return nil, s.convertMergedRangeError(err, partition, entries)
 		}
 		// Provisional digests have an exact sum, unless a group has corrected one between two of the reads.
 		isStable := !slices.ContainsFunc(ranges, (*bulkmoverpb.Partition).GetIsDigestProvisional) ||
@@ -55,6 +57,19 @@ func (s *session) describeRanges(ctx context.Context, partition string) (*bulkmo
 		}
 		previous = ranges
 	}
+}
+
+// isMergedRangeError reports whether err, from a call for one of entries, can be due to a merge since those were listed.
+func (s *session) isMergedRangeError(err error, entries []*clusterpb.DirectoryEntry) bool {
+	return getReason(err) == bulkmoverpb.Refusal_REASON_NOT_FOUND && len(entries) > 1 && s.getEntry(entries[0].Name) != nil
+}
+
+// convertMergedRangeError keeps the end of one of entries from being reported as that of partition.
+func (s *session) convertMergedRangeError(err error, partition string, entries []*clusterpb.DirectoryEntry) error {
+	if s.isMergedRangeError(err, entries) {
+		return bulkmoverpb.NewUnavailable("the ranges of partition %q changed during the request", partition)
+	}
+	return err
 }
 
 // describeAvailableRanges is describeRanges, or else what the directory knows.
@@ -148,16 +163,23 @@ func (s *session) joinListedRanges(ctx context.Context, listed []*bulkmoverpb.Pa
 	var partitions []*bulkmoverpb.Partition
 	rangesByPartition := map[string][]*bulkmoverpb.Partition{}
 	for _, part := range listed {
-		if name := messagepb.GetPartitionName(part.Name); part.Bounds != nil {
-			rangesByPartition[name] = append(rangesByPartition[name], part)
-		} else {
-			partitions = append(partitions, part)
+		name := messagepb.GetPartitionName(part.Name)
+		if part.Bounds == nil {
+			name = part.Name
 		}
+		rangesByPartition[name] = append(rangesByPartition[name], part)
 	}
 	for name, ranges := range rangesByPartition {
-		slices.SortFunc(ranges, func(a, b *bulkmoverpb.Partition) int { return bytes.Compare(a.Bounds.StartKey, b.Bounds.StartKey) })
+		if len(ranges) == 1 && ranges[0].Bounds == nil {
+			partitions = append(partitions, ranges[0])
+			continue
+		}
+		slices.SortFunc(ranges, func(a, b *bulkmoverpb.Partition) int {
+			return bytes.Compare(a.Bounds.GetStartKey(), b.Bounds.GetStartKey())
+		})
 		partition := sumRanges(name, ranges)
-		if partition.UnavailableReason == "" && (!coversAllKeys(ranges) || slices.ContainsFunc(ranges, (*bulkmoverpb.Partition).GetIsDigestProvisional)) {
+		// A range that is unavailable because it has just been merged overlaps its lower neighbor.
+		if (partition.UnavailableReason == "" || !coversAllKeys(ranges)) && (!coversAllKeys(ranges) || slices.ContainsFunc(ranges, (*bulkmoverpb.Partition).GetIsDigestProvisional)) {
 			described, err := s.describeRanges(ctx, name)
 			switch {
 			case err == nil:
@@ -203,12 +225,12 @@ func (s *Service) VerifyPartition(ctx context.Context, request *bulkmoverpb.Part
 		})
 	}
 	if err := calls.Wait(); err != nil {
-		return nil, err
+		return nil, current.convertMergedRangeError(err, request.Name, entries)
 	}
 	sum := &bulkmoverpb.Verification{Name: request.Name, Consistent: true, Ranges: parts, Digest: (&clusterpb.Summary{}).FormatDigest()}
 	for index, part := range parts {
 		if !proto.Equal(part.Bounds, entries[index].Bounds) {
-			return nil, bulkmoverpb.NewUnavailable("partition %q was split during its verification", request.Name)
+			return nil, bulkmoverpb.NewUnavailable("partition %q was split or merged during its verification", request.Name)
 		}
 		sum.Version, sum.Digest = sum.Version+part.Version, addDigests(sum.Digest, part.Digest)
 		sum.Replicas, sum.Consistent = append(sum.Replicas, part.Replicas...), sum.Consistent && part.Consistent

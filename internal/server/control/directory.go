@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 // maxIntentCount bounds the unfinished creations and drops, each of which has a worker.
 const maxIntentCount = 10_000
 
-// partitionIntent is an unfinished creation or drop.
+// partitionIntent is an unfinished creation, split, merge or drop.
 type partitionIntent struct {
 	// finished is closed once the result is durable. It stays open if the session ends first.
 	finished chan struct{}
@@ -101,7 +100,7 @@ func (s *session) getRoute(name string) (*bulkmoverpb.Route, error) {
 func (s *session) findEntry(name string) (*clusterpb.DirectoryEntry, error) {
 	entry := s.entries[name]
 	if entry == nil {
-		return nil, cmp.Or(s.checkDenialSafe(), newNotFound("partition %q does not exist", name))
+		return nil, s.newUnknownPartitionError(name)
 	}
 	if entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
 		return nil, newNotFound("partition %q does not exist yet: group %d has not confirmed its creation",
@@ -130,19 +129,20 @@ func (a *orderedAction) createPartition(
 	var intent *partitionIntent
 	var created *clusterpb.DirectoryEntry
 	err := a.commitChanges(func(changes *changeSet) (err error) {
-		if err := a.checkDataGroup(request.Group); err != nil {
+		groupID, err := a.findCreationGroup(request)
+		if err != nil {
 			return err
 		}
 		if entry := a.entries[request.Name]; a.isRepeated() && entry == nil {
-			return bulkmoverpb.NewInvalid("group %d has rejected the creation of partition %q", request.Group, request.Name)
-		} else if a.isRepeated() && entry.Group == request.Group && entry.State != clusterpb.DirectoryEntry_STATE_DROPPING {
+			return bulkmoverpb.NewInvalid("group %d has rejected the creation of partition %q", groupID, request.Name)
+		} else if a.isRepeated() && entry.Group == groupID && entry.State != clusterpb.DirectoryEntry_STATE_DROPPING {
 			created, intent = entry, a.intents[entry.OperationId]
 			return nil
 		}
-		if err := a.checkNameIsFree(request.Name, request.Group); err != nil {
+		if err := a.checkNameIsFree(request.Name, groupID); err != nil {
 			return err
 		}
-		created = changes.EditEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: request.Group, Epoch: 1})
+		created = changes.EditEntry(&clusterpb.DirectoryEntry{Name: request.Name, Group: groupID, Epoch: 1})
 		intent, err = a.beginIntent(changes, created, clusterpb.DirectoryEntry_STATE_CREATING)
 		return err
 	})
@@ -154,7 +154,7 @@ func (a *orderedAction) createPartition(
 	}
 	emptyDigest := (&clusterpb.Summary{}).FormatDigest()
 	return &bulkmoverpb.Partition{
-		Name: request.Name, Group: request.Group, Epoch: 1, Digest: emptyDigest, CreationId: created.OperationId,
+		Name: request.Name, Group: created.Group, Epoch: 1, Digest: emptyDigest, CreationId: created.OperationId,
 	}, nil
 }
 
@@ -212,7 +212,7 @@ func (a *orderedAction) dropPartition(
 	err := a.commitChanges(func(changes *changeSet) error {
 		entries := a.getRecordsView().ListEntries(request.Name)
 		if len(entries) == 0 && !a.isRepeated() {
-			return newNotFound("partition %q does not exist", request.Name)
+			return a.newUnknownPartitionError(request.Name)
 		}
 		for _, entry := range entries {
 			intent, err := a.beginDrop(changes, entry)
@@ -291,6 +291,7 @@ func (s *session) waitForIntent(ctx context.Context, intent *partitionIntent, op
 func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, intent *partitionIntent) {
 	s.entryChangedAt = time.Now()
 	delete(s.intents, s.entries[name].GetOperationId())
+	s.applyMergeIntent(s.entries[name], entry, intent)
 	s.ranges.ReplaceEntry(s.entries[name], entry)
 	s.entryIndex.ReplaceEntry(s.entries[name], entry)
 	if entry == nil {
@@ -365,15 +366,17 @@ func (s *session) proposeCreation(entry *clusterpb.DirectoryEntry, owner *group)
 // rejection does not show that: its cause can pass while another attempt is still in flight.
 func (s *session) proposeOrFence(entry *clusterpb.DirectoryEntry, owner *group, creation *clusterpb.Command) error {
 	rejection := s.proposeUntilAnswered(entry, owner, creation)
-	if rejection == nil {
-		return nil
-	}
-	// DiscardIncoming is never rejected. It fences the ID, after which the creation succeeds only as a repetition.
-	fence := ownership.NewDiscardCommand(entry.Name, entry.OperationId)
-	if s.proposeUntilAnswered(entry, owner, fence) == nil && s.proposeUntilAnswered(entry, owner, creation) == nil {
+	if rejection == nil || s.fenceOperation(entry, owner, creation) {
 		return nil
 	}
 	return rejection
+}
+
+// fenceOperation makes owner reject command, which has the ID of entry, and reports whether owner had applied it before.
+func (s *session) fenceOperation(entry *clusterpb.DirectoryEntry, owner *group, command *clusterpb.Command) (isApplied bool) {
+	// DiscardIncoming is never rejected. After it, the command succeeds only as a repetition.
+	fence := ownership.NewDiscardCommand(entry.Name, entry.OperationId)
+	return s.proposeUntilAnswered(entry, owner, fence) == nil && s.proposeUntilAnswered(entry, owner, command) == nil
 }
 
 // proposeDrop returns once owner has applied the drop. It repeats a rejected one, which could still apply later.

@@ -1,14 +1,16 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // Control nodes with empty disks know no data node, so nothing can keep them from forming a group. The data groups then
-// announce themselves. Records without any operation count as lost while a group with operations of another control
-// group runs. See journal/group-rebuild.md.
+// announce themselves, and those without a leader report their waits. Records without any operation count as lost while
+// a group with operations of another control group runs. See journal/group-rebuild.md.
 
 // emptyRecordsPeriod is how long after their load empty records expect such an announcement. A data group's leader sends
 // its first once it has had no poll for 3 s, and then two per second.
@@ -20,36 +22,88 @@ type foreignAnnouncement struct {
 	receivedAt time.Time
 }
 
-// recordForeignAnnouncement notes status if it shows that the records are lost.
-func (s *session) recordForeignAnnouncement(status *bulkmoverpb.GroupStatus) {
-	if status.Inventory.GetHighestOperationId() == 0 || s.isOwnRegistry(status.Inventory.GetRegistry()) {
+// recordForeignAnnouncement takes the registry of a group that shows operations, which may be nil. Unless that is this control
+// group's, it notes that the records are lost.
+func (s *session) recordForeignAnnouncement(groupID uint64, registry *bulkmoverpb.GroupRegistry) {
+	if s.isOwnRegistry(registry) || s.rebuild != nil {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	wasKnown := s.checkNoEarlierControlGroup() != nil
+	wasKnown := s.checkNoOtherControlGroup() != nil
 	// A creation can precede the first announcement.
 	if wasKnown || s.lastID == 0 || !s.hasPredecessor && time.Since(s.loadTime) < emptyRecordsPeriod {
-		if s.foreignAnnouncement = (foreignAnnouncement{status.Id, time.Now()}); !wasKnown {
-			s.Logger.Error(getMessage(s.checkNoEarlierControlGroup()))
+		if s.foreignAnnouncement = (foreignAnnouncement{groupID, time.Now()}); !wasKnown {
+			s.Logger.Error(getMessage(s.checkNoOtherControlGroup()))
 		}
 	}
 }
 
+// checkOwnsCaller returns a retryable refusal if another control group can have the record of the caller's group. An answer
+// without that record would admit old disks.
+func (s *session) checkOwnsCaller(request *clusterpb.GetGroupProgressRequest) error {
+	if request.Registry != nil { // A control group sends its registry only once it has had an operation.
+		s.recordForeignAnnouncement(request.Group, request.Registry)
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	// A node reads its log end and its registry only for a reported wait, or after a failed call.
+	isUnidentified := request.IsLogUnproven && request.Incarnation != 0 && request.FenceReason == "" && request.LogEnd == nil
+	if isUnidentified && s.groups[request.Group] == nil && s.lastID == 0 && s.rebuild == nil {
+		return bulkmoverpb.NewUnavailable("the directory is empty, and group %d can belong to an earlier control group", request.Group)
+	}
+	return s.checkNoOtherControlGroup()
+}
+
 // checkDenialSafe returns a retryable refusal while the records are lost, or are empty and can be. It requires mutex.
 func (s *session) checkDenialSafe() error {
-	if err := s.checkNoEarlierControlGroup(); err != nil || s.lastID > 0 || time.Since(s.loadTime) > emptyRecordsPeriod {
+	if err := s.checkHasDirectory(); err != nil || s.lastID > 0 || time.Since(s.loadTime) > emptyRecordsPeriod {
 		return err
 	}
 	return bulkmoverpb.NewUnavailable("the directory is empty, and the control leader waits for data groups that it may lack")
 }
 
-// checkNoEarlierControlGroup returns a retryable refusal while the records count as lost. It requires mutex.
-func (s *session) checkNoEarlierControlGroup() error {
+// checkDirectoryComplete returns a retryable refusal while the records can lack a partition. That outlasts checkDenialSafe,
+// because the groups that would announce themselves can be down. A client gives up its route after a denial, and a backup of
+// all partitions succeeds with an empty list. It requires mutex.
+func (s *session) checkDirectoryComplete() error {
+	if err := s.checkDenialSafe(); err != nil {
+		return err
+	}
+	if s.lastID == 0 && (len(s.groups) == 1 || !s.foreignAnnouncement.receivedAt.IsZero()) {
+		return bulkmoverpb.NewUnavailable("the directory is empty, and a data group that is not running can have partitions")
+	}
+	return nil
+}
+
+// newUnknownPartitionError is retryable while the records can be lost. It requires mutex.
+func (s *session) newUnknownPartitionError(name string) error {
+	return cmp.Or(s.checkDirectoryComplete(), newNotFound("partition %q does not exist", name))
+}
+
+// checkHasDirectory returns a retryable refusal while the records count as lost, or are being rebuilt. It requires mutex.
+func (s *session) checkHasDirectory() error {
+	if s.isRebuilding() {
+		return bulkmoverpb.NewUnavailable(rebuildInProgressProof)
+	}
+	return s.checkNoOtherControlGroup()
+}
+
+func newReplacedRefusal() error {
+	return bulkmoverpb.NewUnavailable("these control disks are from before a rebuild of the control group, and the data groups no longer " +
+		"obey them. Stop their nodes. If the rebuilt control group is lost too, see docs/lost-quorum.md")
+}
+
+// checkNoOtherControlGroup returns a retryable refusal while the records count as lost, or a rebuild has replaced
+// them. It requires mutex.
+func (s *session) checkNoOtherControlGroup() error {
+	if s.replacingRebuildID.Load() != 0 {
+		return newReplacedRefusal()
+	}
 	if time.Since(s.foreignAnnouncement.receivedAt) > minOutageDuration {
 		return nil
 	}
 	return bulkmoverpb.NewUnavailable("the control group has formed from empty data directories, and group %d belongs to an "+
-		"earlier one. Restart the control nodes with their volumes mounted; if those are lost, see docs/lost-quorum.md",
+		"earlier one. Restart the control nodes with their volumes mounted; if those are lost, run 'bulkmover group rebuild 0 --yes'",
 		s.foreignAnnouncement.groupID)
 }

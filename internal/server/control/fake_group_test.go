@@ -290,6 +290,10 @@ func (n *fakeNode) WatchStore(_ context.Context, request *clusterpb.WatchStoreRe
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	report := &clusterpb.StoreReport{CatalogIndex: n.index + 1, Partition: n.catalog.GetPartition(request.Partition)}
+	if request.RequestedPreparation != clusterpb.Preparation_PREPARATION_NONE {
+		report.PreparationStatus, report.LeaderNodeId = &clusterpb.PreparationStatus{IsReady: true}, n.leaderNodeID
+		report.Members = []*clusterpb.Member{{NodeId: n.nodeID, Voter: true}}
+	}
 	if n.followerChangesThrough != 0 {
 		if report.Store = n.catalog.GetStore(report.Partition.GetStoreId()); n.nodeID != n.leaderNodeID {
 			report.State = &clusterpb.StoreState{

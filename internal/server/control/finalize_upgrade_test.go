@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -48,7 +49,11 @@ func TestFinalizationNamesTheMembersThatBlockIt(t *testing.T) {
 	c.groups[2].runLocked(func() { c.groups[2].deadNodeID = 9 })
 	requireRefusal(c, (*Service).FinalizeUpgrade, finalizeRequest, reasonInvalid,
 		"cannot activate cluster version 5: node 4 supports version 4 at most; node 9 does not answer")
-	status := mustCall(c, (*Service).GetStatus, nil)
+	var status *bulkmoverpb.ClusterStatus
+	waitUntil(t, "every group answers within the refreshTimeout of one status", func() bool {
+		status = mustCall(c, (*Service).GetStatus, nil)
+		return !slices.ContainsFunc(status.Groups, func(group *bulkmoverpb.GroupStatus) bool { return group.LeaderNodeId == 0 })
+	})
 	requireEqual(t, "the versions and the blocker count",
 		fmt.Sprint(status.ClusterVersion, status.MaxClusterVersion, len(status.UpgradeBlockers)), "4 5 2")
 	requireRefusal(c, (*Service).FinalizeUpgrade, &bulkmoverpb.FinalizeUpgradeRequest{ClusterVersion: 6}, reasonInvalid,

@@ -9,9 +9,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
+	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
@@ -98,6 +100,23 @@ func (s *session) needsNewForcedRecovery(groupID uint64) bool {
 		}
 	}
 	return !logprogress.IsForcedRecoveryInProgress(progress)
+}
+
+// isAwaitingAdmission reports whether a majority of the voters of target has recently said that it waits. After a site's
+// power loss that holds for every group, and the search for all of their leaders would overload the control leader.
+func (s *session) isAwaitingAdmission(target *group) bool {
+	reports := s.recorder.ListAdmissionWaitReports(target.id)
+	if len(reports) == 0 {
+		return false
+	}
+	voters := nodelist.ListVoters(s.getGroupRecord(target))
+	waitingCount := 0
+	for _, voter := range voters {
+		if reports[voter.Id].GetFenceReason() != "" {
+			waitingCount++
+		}
+	}
+	return waitingCount > len(voters)/2
 }
 
 // listWaitingMembers omits the reports of nodes that have been removed from the group.
@@ -209,4 +228,15 @@ func (s *session) countBlockedSuspensions(groupID uint64) (count int) {
 		}
 	}
 	return count
+}
+
+// recordAcceptedRestore continues the restore in progress that status shows, if a lost or abandoned control group has
+// accepted it. Nothing else could complete it.
+func (s *session) recordAcceptedRestore(status *bulkmoverpb.GroupStatus) {
+	s.recorder.EditProgress(status.Id, func(progress *clusterpb.GroupProgress) {
+		if status.AcceptedRestoreCount > progress.RestoreCount {
+			logprogress.ResetProgress(progress, status.Incarnation, status.AcceptedRestoreCount)
+			progress.RestoredNodeIds = listNodeIDs(nodelist.ListMembers(status))
+		}
+	})
 }

@@ -129,7 +129,7 @@ func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb
 
 // describeFormationConflict returns a conflict for status, which is that of target, or "". It requires mutex.
 func (s *session) describeFormationConflict(target *group, status *bulkmoverpb.GroupStatus) string {
-	if err := s.checkNoEarlierControlGroup(); err != nil && target.id == controlGroupID {
+	if err := s.checkHasDirectory(); err != nil && target.id == controlGroupID {
 		return "No partition can be found or created, because " + getMessage(err) + "."
 	}
 	if request := target.formation.Load(); request.isRecent() && status.LeaderNodeId == 0 &&
@@ -151,7 +151,7 @@ func (a *orderedAction) rebuildGroup(
 	ctx context.Context, request *bulkmoverpb.RebuildGroupRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
 	if request.Group == controlGroupID {
-		return nil, bulkmoverpb.NewInvalid("group 0 is the control group, and only a data group can be rebuilt; see docs/lost-quorum.md")
+		return nil, bulkmoverpb.NewInvalid("group 0 is the control group, which RebuildControlGroup rebuilds")
 	}
 	target, err := a.getGroup(request.Group)
 	if err != nil {

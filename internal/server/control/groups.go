@@ -69,7 +69,7 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 	case status.Inventory.GetHighestOperationId() != 0:
 		return bulkmoverpb.NewInvalid("group %d has held partitions that this control group has no record of; "+
 			"see docs/lost-quorum.md", id)
-	case status.Inventory.GetRegistry() != nil && !s.isOwnRegistry(status.Inventory.Registry):
+	case status.Inventory.GetRegistry() != nil && !s.isAdoptedRegistry(status.Inventory.Registry):
 		return bulkmoverpb.NewInvalid("group %d belongs to an earlier control group; see docs/lost-quorum.md", id)
 	}
 	return s.runTransaction(func(changes *changeSet) error {
@@ -79,7 +79,7 @@ func (s *session) registerGroup(ctx context.Context, id uint64, nodes []*bulkmov
 		isRegistered, err := s.checkNewGroup(id, nodes)
 		if err == nil && !isRegistered {
 			changes.Groups[id] = &clusterpb.GroupRecord{
-				Id: id, Nodes: nodes, RegisteredNodes: nodes, LastId: new(uint64), ReportedStartId: s.Store.GetUnprovenStartID(),
+				Id: id, Nodes: nodes, RegisteredNodes: nodes, LastId: new(uint64), ReportedStartId: s.getUnprovenStartID(),
 				HasCheckedEntries: true,
 			}
 		}
@@ -113,7 +113,15 @@ func (s *session) getGroup(id uint64) (*group, error) {
 	if target := s.groups[id]; target != nil {
 		return target, nil
 	}
-	return nil, newNotFound("group %d does not exist", id)
+	return nil, s.newUnknownGroupError(id)
+}
+
+// newUnknownGroupError is retryable while the records can lack a group that exists. It requires mutex.
+func (s *session) newUnknownGroupError(id uint64) error {
+	if err := s.checkDenialSafe(); err != nil && !s.removedGroupIDs[id] {
+		return err
+	}
+	return newNotFound("group %d does not exist", id)
 }
 
 // callDataGroups first selects data groups, and then runs call for them concurrently, within pollTimeout.
@@ -137,7 +145,7 @@ func (s *session) checkDataGroup(id uint64) error {
 			"group 0 is the control group and holds no partitions; data groups are numbered from 1")
 	}
 	if s.groups[id] == nil {
-		return newNotFound("group %d does not exist", id)
+		return s.newUnknownGroupError(id)
 	}
 	return nil
 }

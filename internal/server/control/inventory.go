@@ -28,7 +28,8 @@ const maxAbsentNames = 10_000
 func (s *session) compareInventory(target *group, status *bulkmoverpb.GroupStatus, startID uint64, isFinal bool) error {
 	record, inventory := s.getGroupRecord(target), status.GetInventory()
 	foreignID := inspectRecords(s, func(records *ownership.Records) uint64 {
-		return cmp.Or(s.origins.FindForeignOperation(inventory.GetLatestOrigin()), records.FindRevivedClaim(status))
+		return cmp.Or(s.origins.FindForeignOperation(inventory.GetLatestOrigin()), records.FindRevivedClaim(status),
+			records.FindOperationOfReplacedControl(status))
 	})
 	if record.UnknownOperationId != 0 || ownership.HasReported(record, startID) && !record.IsDeclaredLost &&
 		inventory.GetHighestOperationId() <= record.GetLastId() && foreignID == 0 {
@@ -45,9 +46,12 @@ func (s *session) compareInventory(target *group, status *bulkmoverpb.GroupStatu
 		}
 		edited := changes.EditGroup(target.record)
 		if edited.UnknownOperationId = unknownID; unknownID == 0 {
+			if edited.IsDeclaredLost && s.rebuild != nil && s.oldRecordsProof == "" {
+				edited.LastId = new(s.lastID) // See authorizeOperation.
+			}
 			edited.ReportedStartId, edited.IsDeclaredLost = max(edited.ReportedStartId, startID), false
 			s.resumeStartedMoves(changes, inventory)
-		} else {
+		} else if !s.isRebuilding() {
 			s.Logger.Error(describeOldRecords(edited))
 		}
 		return nil
@@ -65,7 +69,7 @@ func (s *session) resumeStartedMoves(changes *changeSet, inventory *bulkmoverpb.
 
 func describeOldRecords(record *clusterpb.GroupRecord) string {
 	return fmt.Sprintf("the control group's disks are old: group %d has applied operation %d, which they lack; "+
-		"see docs/lost-quorum.md", record.Id, record.UnknownOperationId)
+		"start a current disk, or run 'bulkmover group rebuild 0 --yes'; see docs/lost-quorum.md", record.Id, record.UnknownOperationId)
 }
 
 // findOldRecords describes the proof that the records are old; "" if there is none.
@@ -107,7 +111,7 @@ func (s *session) checkRecordsConfirmed() error {
 	if groupIDs := s.listUnreportedGroups(); len(groupIDs) > 0 {
 		return bulkmoverpb.NewUnavailable("the directory is unconfirmed until %s", s.describeAwaitedReports(groupIDs))
 	}
-	return s.checkNoEarlierControlGroup()
+	return s.checkNoOtherControlGroup()
 }
 
 // checkRecordsCurrent refuses a request that must not rely on old records.
@@ -143,7 +147,12 @@ func (s *session) authorizeOperation(target *group, id uint64) error {
 	if proof := s.findOldRecords(); proof != "" {
 		return bulkmoverpb.NewUnavailable("%s", proof)
 	}
-	if id > s.getGroupRecord(target).GetLastId() {
+	record := s.getGroupRecord(target)
+	if s.rebuild != nil && record.IsDeclaredLost && record.ReportedStartId == 0 {
+		// An adopted move can end without a group that the rebuild has missed. That receives no command before its report.
+		return nil
+	}
+	if id > record.GetLastId() {
 		if err := s.runTransaction(func(changes *changeSet) error {
 			if s.oldRecordsProof != "" || !s.raiseLastID(changes, target, id) {
 				return bulkmoverpb.NewUnavailable("group %d has not confirmed the control group's records", target.id)
@@ -166,7 +175,7 @@ func (s *session) collectGarbage(ctx context.Context, target *group, inventory *
 		return records.ListGarbage(target.id, inventory)
 	}) {
 		if !slices.ContainsFunc(garbage.Successors, func(entry *clusterpb.DirectoryEntry) bool { return !s.isServed(ctx, entry) }) {
-			_ = s.proposeInStart(ctx, target, garbage.Discard)
+			_ = s.proposeInStart(ctx, target, garbage.Command)
 		}
 	}
 	if inventory.GetAbsentNameCount() <= maxAbsentNames || s.getGroupRecord(target).GetLastId() == target.endedThroughID {

@@ -9,7 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
-// See journal/bug-accepted-reboot-aborts-moves.md.
+// See journal/bugs/ownership.md#accepted-reboot-aborts-moves.
 func TestKnownIssueCancellationKeepsAPartitionSuspendedWhileItsDestinationIsDown(t *testing.T) {
 	c := startRestorableCluster(t)
 	move := c.startMove("p", 2, nil)

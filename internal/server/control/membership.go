@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -92,12 +93,13 @@ func (s *session) findGroupToJoin(ctx context.Context, request *bulkmoverpb.Repl
 		return nil, err
 	}
 	// The group accepts an ExpectMember for any existing member as a repetition.
-	for _, member := range s.refreshGroup(ctx, target, time.Now().Add(-maxPollAge)).status.GetNodes() {
+	status := s.refreshGroup(ctx, target, time.Now().Add(-maxPollAge)).status
+	for _, member := range status.GetNodes() {
 		if member.Id == request.NewNode.Id && member.Voter {
 			return nil, bulkmoverpb.NewInvalid("node %d is already a voter in group %d", member.Id, target.id)
 		}
 	}
-	return target, nil
+	return target, checkReplacementZone(ctx, s.Pool, status, request)
 }
 
 func (s *session) claimNode(groupID uint64, node *bulkmoverpb.NodeAddress) error {
@@ -255,5 +257,5 @@ func (s *session) findGroupOfNode(nodeID uint64) (*group, error) {
 			return target, nil
 		}
 	}
-	return nil, newNotFound("node %d is not a member of any group", nodeID)
+	return nil, cmp.Or(s.checkDenialSafe(), newNotFound("node %d is not a member of any group", nodeID))
 }

@@ -101,7 +101,7 @@ func (a *orderedAction) createMove(
 		if move, err = a.planMove(request); err != nil || move.Id != 0 {
 			return err
 		}
-		move.Progress.TotalBytes = partition.LogicalBytes
+		move.Progress.TotalBytes, move.BalancerReason = partition.LogicalBytes, a.balancerReason
 		logicalBytes, keyCount := partition.LogicalBytes, partition.KeyCount
 		if reversed := a.moves[move.ReversesMoveId]; ownership.IsSourceRetained(reversed) && (changed != nil || !request.DryRun) {
 			// The destination still holds its copy, so only the growth since the cutover needs space.
@@ -229,7 +229,7 @@ func checkExpectedEntry(entry *clusterpb.DirectoryEntry, request *bulkmoverpb.St
 			entry.Name, entry.Group, expected)
 	}
 	if expected := request.ExpectedEpoch; expected != 0 && expected != entry.Epoch {
-		return bulkmoverpb.NewInvalid("partition %q has been split, or has moved away and back: its epoch is %d, not the expected %d",
+		return bulkmoverpb.NewInvalid("partition %q has been split or merged, or has moved away and back: its epoch is %d, not the expected %d",
 			entry.Name, entry.Epoch, expected)
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 
 // A move runs without the control group, so its two groups can know more of each other's logs than the progress records
 // do. This file adds that knowledge to the records, before a group starts from disks that can all be old copies.
-// See journal/bug-rollback-during-control-outage-gives-two-owners.md.
+// See journal/bugs/ownership.md#rollback-during-control-outage-gives-two-owners.
 
 // witnessCallTimeout is below the timeout of a node's GetGroupProgress call.
 const witnessCallTimeout = 1500 * time.Millisecond

@@ -12,13 +12,14 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/server/balancer"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 const (
 	// CancelReason is the abort reason of a move that CancelMove ended.
-	CancelReason = "cancelled by the operator"
+	CancelReason = balancer.OperatorCancelReason
 	// firstProgressTimeout bounds, from the load, the wait for the progress of moves that were running.
 	firstProgressTimeout = 500 * time.Millisecond
 	// stateChangeTimeout bounds UpdateMove's wait for the mover to report a pause or a resumption. A
@@ -91,7 +92,7 @@ func (s *session) findMove(id uint64) (*clusterpb.MoveRecord, error) {
 	if record := s.moves[id]; record != nil {
 		return record, nil
 	}
-	return nil, newNotFound("move %d does not exist", id)
+	return nil, cmp.Or(s.checkDenialSafe(), newNotFound("move %d does not exist", id))
 }
 
 // buildMove returns an immutable view of record with its polled progress. It requires mutex.
@@ -260,19 +261,7 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 		return nil, err
 	}
 	id := request.Id
-	err = current.runTransaction(func(changes *changeSet) error {
-		record, err := current.findMove(id)
-		switch {
-		case ownership.IsQueued(record):
-			// The source can have started a move that old records show as queued.
-			err = current.checkRecordsConfirmed()
-			ownership.MarkAborted(changes.EditMove(record), CancelReason, time.Now().UnixMilli())
-		case ownership.IsRunning(record) && record.AbortReason == "":
-			changes.EditMove(record).AbortReason = CancelReason
-		}
-		return err
-	})
-	if err != nil {
+	if err := current.recordCancellation(id, CancelReason); err != nil {
 		return nil, err
 	}
 	if err := current.waitForCancellation(ctx, id); err != nil {
@@ -289,6 +278,22 @@ func (s *Service) CancelMove(ctx context.Context, request *bulkmoverpb.MoveReque
 			id, move.Partition, move.SourceGroup, remedy)
 	}
 	return move, err
+}
+
+// recordCancellation makes the move with id abort for reason, unless it has committed.
+func (s *session) recordCancellation(id uint64, reason string) error {
+	return s.runTransaction(func(changes *changeSet) error {
+		record, err := s.findMove(id)
+		switch {
+		case ownership.IsQueued(record):
+			// The source can have started a move that old records show as queued.
+			err = s.checkRecordsConfirmed()
+			ownership.MarkAborted(changes.EditMove(record), reason, time.Now().UnixMilli())
+		case ownership.IsRunning(record) && record.AbortReason == "":
+			changes.EditMove(record).AbortReason = reason
+		}
+		return err
+	})
 }
 
 // waitForCancellation returns nil once the move has ended, or its tracker has withdrawn the abort because of a commit.

@@ -30,6 +30,9 @@ func (s *Service) ListPartitions(
 	if err != nil {
 		return nil, err
 	}
+	if err := inspectRecords(current, func(*ownership.Records) error { return current.checkDirectoryComplete() }); err != nil {
+		return nil, err
+	}
 	response := &bulkmoverpb.ListPartitionsResponse{}
 	var responseMutex sync.Mutex
 	calls, callContext := errgroup.WithContext(ctx)

@@ -35,8 +35,9 @@ type group struct {
 	caller *transport.GroupCaller
 	// leader calls the group's leader through caller.
 	leader clustergrpc.PeerClient
-	// recorder is the session's.
-	recorder *logprogress.Recorder
+	// recorder and rebuildID are the session's.
+	recorder  *logprogress.Recorder
+	rebuildID uint64
 	// wakeup requests an early poll.
 	wakeup chan struct{}
 	// record is guarded by session.mutex. That of the control group is not stored.
@@ -86,7 +87,7 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 		s.applyReservedNames(record)
 		return
 	}
-	if record.UnknownOperationId != 0 {
+	if record.UnknownOperationId != 0 && !s.isRebuilding() {
 		s.oldRecordsProof = describeOldRecords(record)
 	}
 	if known := s.groups[record.Id]; known != nil {
@@ -96,12 +97,13 @@ func (s *session) applyGroup(record *clusterpb.GroupRecord) {
 	}
 	caller := s.Pool.NewGroupCaller(nodelist.ListCallAddresses(record))
 	added := &group{
-		id:       record.Id,
-		caller:   caller,
-		leader:   clustergrpc.NewPeerClient(caller),
-		recorder: s.recorder,
-		wakeup:   make(chan struct{}, 1),
-		record:   record,
+		id:        record.Id,
+		caller:    caller,
+		leader:    clustergrpc.NewPeerClient(caller),
+		recorder:  s.recorder,
+		rebuildID: s.rebuild.GetId(),
+		wakeup:    make(chan struct{}, 1),
+		record:    record,
 	}
 	s.groups[record.Id] = added
 	s.workers.Go(func() { s.runGroupPolls(added) })
@@ -147,7 +149,9 @@ func (s *session) runGroupPolls(target *group) {
 
 		interval := groupPollInterval
 		if err != nil {
-			interval = leaderlessPollInterval
+			if !s.isAwaitingAdmission(target) {
+				interval = leaderlessPollInterval
+			}
 			if previous.isAnswered || previous.startTime.IsZero() {
 				s.Logger.Warn("no leader answered the poll", "polled_group", target.id, "error", err)
 			}
@@ -168,6 +172,9 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
+	if s.isAwaitingAdmission(target) {
+		ctx = transport.WithSingleRound(ctx)
+	}
 	start, startTime, record := s.readControlStart(), time.Now(), s.getGroupRecord(target)
 	status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{
 		OmitsRegistryGroups:  true,
@@ -182,6 +189,10 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	if target.id == controlGroupID {
 		return status, nil
 	}
+	if start.IsReplaced(status.Inventory) {
+		s.replacingRebuildID.Store(status.Inventory.ControlRebuildId)
+		return nil, newReplacedRefusal()
+	}
 	record = s.getGroupRecord(target)
 	if err = checkIncarnation(status, record, s.recorder.GetProgress(target.id)); err == nil {
 		err = s.checkFormationPermitted(target, status)
@@ -193,6 +204,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 		return nil, err
 	}
 	s.alignVersions(target, status)
+	s.recordAcceptedRestore(status)
 	nodes, learnerIDs := nodelist.ListMembers(status), nodelist.ListLearnerIDs(status)
 	if !nodelist.HasSameNodes(nodes, record.Nodes) || !slices.Equal(learnerIDs, record.LearnerIds) {
 		if err := s.saveMembership(target, nodes, learnerIDs...); err != nil {
@@ -249,7 +261,7 @@ func checkIncarnation(
 func (g *group) fetchStatus(
 	ctx context.Context, request *clusterpb.GetGroupStatusRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	request.Progress = g.recorder.GetProgress(g.id)
+	request.Progress, request.ControlRebuildId = g.recorder.GetProgress(g.id), g.rebuildID
 	status, err := g.leader.GetGroupStatus(ctx, request)
 	if err != nil {
 		return nil, err

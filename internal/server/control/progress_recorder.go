@@ -70,9 +70,8 @@ func (w RecorderServer) GetGroupProgress(
 	if err != nil {
 		return nil, err
 	}
-	current.mutex.RLock()
-	err = current.checkNoEarlierControlGroup()
-	current.mutex.RUnlock()
+	current.discoverGroups(request.Registry, nil)
+	err = current.checkOwnsCaller(request)
 	if err == nil && request.FormingIncarnation != 0 {
 		err = current.recordFormationRequest(ctx, request)
 	}

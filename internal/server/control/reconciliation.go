@@ -19,10 +19,14 @@ import (
 
 // getRecordsView requires mutex, and the result is valid only while that is held.
 func (s *session) getRecordsView() *ownership.Records {
-	return &ownership.Records{
-		LastID: s.lastID, IsOld: s.oldRecordsProof != "", Entries: s.entries, Ranges: s.ranges, Moves: s.moves,
-		OpenMoveIDs: s.openMoveIDByPartition, RemovedGroupIDs: s.removedGroupIDs, Groups: groupTable{s},
+	records := &ownership.Records{
+		LastID: s.lastID, MergeCount: s.mergeCount, IsOld: s.oldRecordsProof != "", Entries: s.entries, Ranges: s.ranges, Moves: s.moves,
+		OpenMoveIDs: s.openMoveIDByPartition, RemovedGroupIDs: s.removedGroupIDs, Groups: groupTable{s}, Rebuild: s.rebuild,
 	}
+	if s.isRebuilding() {
+		records.IsRebuilding, records.Start = true, s.getControlStart()
+	}
+	return records
 }
 
 // inspectRecords returns the result of inspect for the present records.
@@ -35,7 +39,7 @@ func inspectRecords[Result any](s *session, inspect func(*ownership.Records) Res
 // groupTable implements ownership.GroupTable. Its methods require session.mutex.
 type groupTable struct{ session *session }
 
-func (t groupTable) GetUnprovenStartID() uint64 { return t.session.Store.GetUnprovenStartID() }
+func (t groupTable) GetUnprovenStartID() uint64 { return t.session.getUnprovenStartID() }
 
 func (t groupTable) ListGroupIDs() []uint64 {
 	return removeSorted(slices.Sorted(maps.Keys(t.session.groups)), controlGroupID)
@@ -89,6 +93,8 @@ func (r *reconciliation) runRound(ctx context.Context) (findings ownership.Findi
 		switch {
 		case actions.IsEmpty():
 			return findings, err
+		case actions.Rebuilt != nil:
+			return findings, r.completeRebuild()
 		case actions.Read != nil:
 			report, readError := r.fetchReport(ctx, actions.Read.Kind)
 			r.round.RecordReport(*actions.Read, report)

@@ -15,7 +15,7 @@ import (
 
 // Records from old disks can lack a data group. Each data group therefore stores a registry of the groups, before a new
 // one gets its first partition. The records take every unknown group from any registry that they see, and then wait for
-// its report like that of any other. See journal/bug-old-control-records.md.
+// its report like that of any other. See journal/bugs/ownership.md#old-control-records.
 
 // announcementPeriod is how long unconfirmed records give an unknown group to announce itself. Its leader tries twice
 // per second. That matters only if no known group has it in its registry.
@@ -131,6 +131,12 @@ func (s *session) isOwnRegistry(registry *bulkmoverpb.GroupRegistry) bool {
 	return registry != nil && registry.ControlIncarnation == s.Store.GetIncarnation()
 }
 
+// isAdoptedRegistry is isOwnRegistry, and also holds for the control groups that a rebuild has replaced or is replacing.
+func (s *session) isAdoptedRegistry(registry *bulkmoverpb.GroupRegistry) bool {
+	return s.isOwnRegistry(registry) ||
+		registry != nil && (s.isRebuilding() || slices.Contains(s.rebuild.GetPreviousIncarnations(), registry.ControlIncarnation))
+}
+
 // addUnknownGroups stores a record for each group of registry that has none. Its last_id is 0, so any operation in its
 // report proves that the records are old.
 func (s *session) addUnknownGroups(registry *bulkmoverpb.GroupRegistry) error {
@@ -145,12 +151,12 @@ func (s *session) addUnknownGroups(registry *bulkmoverpb.GroupRegistry) error {
 	s.mutex.RLock()
 	unknownCount := len(listUnknownGroups())
 	s.mutex.RUnlock()
-	if unknownCount == 0 || !s.isOwnRegistry(registry) {
+	if unknownCount == 0 || !s.isAdoptedRegistry(registry) {
 		return nil
 	}
 	return s.runTransaction(func(changes *changeSet) error {
 		for _, record := range listUnknownGroups() {
-			s.Logger.Error("the control group's disks are older than a data group", "unknown_group", record.Id)
+			s.Logger.Warn("the control group's records lack a data group", "unknown_group", record.Id)
 			changes.Groups[record.Id] = record
 		}
 		return nil
@@ -164,21 +170,32 @@ func (w RecorderServer) AnnounceGroup(ctx context.Context, status *bulkmoverpb.G
 		return nil, err
 	}
 	registry := status.Inventory.GetRegistry()
+	current.discoverGroups(registry, status)
 	if err := current.addUnknownGroups(registry); err != nil {
 		return nil, err
 	}
-	current.recordForeignAnnouncement(status)
+	if current.isAdoptedRegistry(registry) && !current.isOwnRegistry(registry) {
+		// A registry lacks the groups that have had no operation, and those registered themselves with the earlier control group.
+		own := map[uint64]*bulkmoverpb.GroupRegistry_NodeList{status.Id: {Nodes: nodelist.ListMembers(status)}}
+		if err := current.addUnknownGroups(&bulkmoverpb.GroupRegistry{ControlIncarnation: registry.ControlIncarnation, DataGroups: own}); err != nil {
+			return nil, err
+		}
+	}
+	if status.Inventory.GetHighestOperationId() != 0 {
+		current.recordForeignAnnouncement(status.Id, registry)
+	}
 	current.recorder.RecordIndirectStatus(status)
 	// Commands follow the polls, so they must not be led to an abandoned history.
 	recorded := current.recorder.GetLogHistory(status.Id)
-	isOwnGroup := recorded.Incarnation == 0 && current.isOwnRegistry(registry) ||
+	isOwnGroup := recorded.Incarnation == 0 && current.isAdoptedRegistry(registry) ||
 		status.Incarnation == recorded.Incarnation && status.RestoreCount >= recorded.RestoreCount
 	current.mutex.RLock()
 	defer current.mutex.RUnlock()
-	if err := current.checkDataGroup(status.Id); err != nil {
-		return nil, err
-	}
 	target := current.groups[status.Id]
+	if target == nil || status.Id == controlGroupID {
+		// Unlike that of checkDataGroup, this refusal is final: the caller's next announcement has a newer status.
+		return nil, newNotFound("group %d does not exist", status.Id)
+	}
 	if nodes := nodelist.ListMembers(status); current.isOwnRegistry(registry) && recorded.Incarnation != 0 &&
 		status.Incarnation != recorded.Incarnation && status.PartitionCount > 0 && !nodelist.HasSameNodes(nodes, target.record.Nodes) {
 		target.duplicate.Store(&duplicateGroup{nodes: nodes, partitionCount: status.PartitionCount, announcedAt: time.Now()})
@@ -211,6 +228,9 @@ func (g *group) describeDuplicate() string {
 // findOtherControlGroup returns the control nodes of registry that are no members of this control group, and follow a
 // leader. This group then runs on copies from before their membership change, and must not issue operations beside them.
 func (s *session) findOtherControlGroup(registry *bulkmoverpb.GroupRegistry) []*bulkmoverpb.NodeAddress {
+	if s.rebuild != nil && !s.isOwnRegistry(registry) {
+		return nil // The rebuild excludes that control group.
+	}
 	members := s.Store.GetMembers().GetNodes()
 	return slices.DeleteFunc(slices.Clone(registry.GetControlNodes()), func(node *bulkmoverpb.NodeAddress) bool {
 		ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)

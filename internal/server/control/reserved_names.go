@@ -50,7 +50,11 @@ func (s *session) dropReservedNames(removed *clusterpb.GroupRecord) {
 	for _, name := range removed.ReservedNames {
 		// This ID supersedes each operation that the records have sent to the group, and no other.
 		drop := &clusterpb.Command_DropPartition{DropPartition: &clusterpb.DropPartition{Partition: name, Id: removed.GetLastId() + 1}}
-		for s.findOldRecords() != "" || target.proposeCommand(s.ctx, &clusterpb.Command{Kind: drop}) != nil {
+		command := &clusterpb.Command{Kind: drop}
+		if s.rebuild != nil {
+			command.ControlStartId = s.readControlStart().GetID() // A group that has adopted a rebuild requires it.
+		}
+		for s.findOldRecords() != "" || target.proposeCommand(s.ctx, command) != nil {
 			if notify.Sleep(s.ctx, groupPollInterval) != nil {
 				return
 			}

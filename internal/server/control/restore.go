@@ -78,7 +78,11 @@ func (a *orderedAction) beginRestore(ctx context.Context, request *bulkmoverpb.B
 	if err := cmp.Or(a.checkClusterVersion(clusterpb.ClusterVersion5, "restoring a partition"), a.checkRecordsCurrent(ctx)); err != nil {
 		return nil, err
 	}
-	owner, err := a.getGroup(request.Group)
+	groupID, err := a.findRestoreGroup(request)
+	if err != nil {
+		return nil, err
+	}
+	owner, err := a.getGroup(groupID)
 	if err != nil {
 		return nil, err
 	}
@@ -89,20 +93,20 @@ func (a *orderedAction) beginRestore(ctx context.Context, request *bulkmoverpb.B
 	var entry *clusterpb.DirectoryEntry
 	err = a.commitChanges(func(changes *changeSet) (err error) {
 		entry = a.entries[request.Name]
-		if entry.GetState() == clusterpb.DirectoryEntry_STATE_CREATING && entry.Group == request.Group &&
+		if entry.GetState() == clusterpb.DirectoryEntry_STATE_CREATING && entry.Group == groupID &&
 			isSameContent(entry.RestoreContent, request.Content) {
 			intent = a.intents[entry.OperationId]
 			return nil
 		}
-		if err := cmp.Or(a.checkDataGroup(request.Group), a.checkNameIsFree(request.Name, request.Group)); err != nil {
+		if err := cmp.Or(a.checkDataGroup(groupID), a.checkNameIsFree(request.Name, groupID)); err != nil {
 			return err
 		}
-		planned := &bulkmoverpb.Move{Partition: request.Name, DestinationGroup: request.Group, RequiredDiskBytes: getRestoreDiskBytes(request.Content)}
+		planned := &bulkmoverpb.Move{Partition: request.Name, DestinationGroup: groupID, RequiredDiskBytes: getRestoreDiskBytes(request.Content)}
 		if err := a.checkDiskSpace(planned, poll); err != nil {
 			return err
 		}
 		entry = changes.EditEntry(&clusterpb.DirectoryEntry{
-			Name: request.Name, Group: request.Group, Epoch: 1,
+			Name: request.Name, Group: groupID, Epoch: 1,
 			AtomicPrefix: request.Content.AtomicPrefix, RestoreContent: request.Content, RestoreTimeoutMs: request.TimeoutMs,
 		})
 		intent, err = a.beginIntent(changes, entry, clusterpb.DirectoryEntry_STATE_CREATING)
@@ -135,7 +139,7 @@ func getRestoreDiskBytes(content *bulkmoverpb.RestoreContent) uint64 {
 }
 
 func (s *session) describeRestore(entry *clusterpb.DirectoryEntry, owner *group) *bulkmoverpb.Restore {
-	return &bulkmoverpb.Restore{Id: entry.OperationId, Nodes: s.getGroupRecord(owner).Nodes, ClusterId: s.ClusterID}
+	return &bulkmoverpb.Restore{Id: entry.OperationId, Group: entry.Group, Nodes: s.getGroupRecord(owner).Nodes, ClusterId: s.ClusterID}
 }
 
 // displaceRestore returns the refusal of another creation for the name of an uncommitted restore. That is retryable: the

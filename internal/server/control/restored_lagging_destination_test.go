@@ -6,7 +6,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// See journal/bug-lagging-destination-hides-abandoned-writes.md.
+// See journal/bugs/ownership.md#lagging-destination-hides-abandoned-writes.
 func TestMoveWithAbandonedWritesAbortsAlthoughTheDestinationLeaderHasNoCopy(t *testing.T) {
 	c := startRestorableCluster(t)
 	move := c.startMove("p", 2, nil)

@@ -14,7 +14,7 @@ import (
 
 // This file makes admin requests safe to delay and to repeat. A caller fetches a sequence number before its first
 // attempt. The requests that change one object apply in the order of their numbers, and a request that has received a
-// final refusal never applies. See journal/bug-delayed-admin-commands.md.
+// final refusal never applies. See journal/bugs/control.md#delayed-admin-commands.
 
 const (
 	// maxSequencedObjects bounds session.minSequenceNumbers.
@@ -38,6 +38,9 @@ type orderedAction struct {
 	// sequenceNumber is the request's. If that is 0, commitChanges issues one.
 	sequenceNumber uint64
 	isCommitted    bool
+	// checkPrecondition and balancerReason are set only for the balancer's actions. The former requires mutex.
+	checkPrecondition func() error
+	balancerReason    string
 }
 
 // runOrderedAction calls execute, which must call commitChanges before the request has any effect.
@@ -48,6 +51,9 @@ func runOrderedAction[Request sequencedRequest, Response any](
 	current, err := s.beginAction(ctx, name, request)
 	if err != nil {
 		return nil, err
+	}
+	if current.replacingRebuildID.Load() != 0 {
+		return nil, newReplacedRefusal()
 	}
 	number := request.GetSequenceNumber()
 	if number > current.sequence.raiseLast(0) {
@@ -72,6 +78,11 @@ func (a *orderedAction) isRepeated() bool { return a.minSequenceNumbers[a.object
 // commitChanges is runTransaction, unless a later request has superseded this one.
 func (a *orderedAction) commitChanges(build func(changes *changeSet) error) error {
 	err := a.runTransaction(func(changes *changeSet) error {
+		if a.checkPrecondition != nil {
+			if err := a.checkPrecondition(); err != nil {
+				return err
+			}
+		}
 		if a.sequenceNumber == 0 {
 			var err error
 			if a.sequenceNumber, err = a.issueSequenceNumber(changes); err != nil {

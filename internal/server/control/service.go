@@ -29,6 +29,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/audit"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control/leaderbalance"
+	"github.com/porchester-graph/bulkmover/internal/server/replacement"
 )
 
 const (
@@ -86,6 +87,7 @@ type Config struct {
 	// MaxEndedMoves limits the move history. A move whose source is retained is never evicted.
 	// Default: 10,000.
 	MaxEndedMoves int
+	Replacement   replacement.Limits
 }
 
 // Service implements bulkmoverpb.AdminServer and bulkmoverpb.DirectoryServer.
@@ -98,6 +100,7 @@ type Service struct {
 	session atomic.Pointer[session]
 	// unresolvedWriteTerm is the term of a failed write that may still apply; 0 once a later write has succeeded.
 	unresolvedWriteTerm atomic.Uint64
+	replacer            *replacement.Worker
 }
 
 // New returns a Service that refuses every call until Run has loaded the records.
@@ -108,7 +111,9 @@ func New(config Config) *Service {
 	config.MaxRunningMoves = cmp.Or(config.MaxRunningMoves, 128)
 	config.MaxQueuedMoves = cmp.Or(config.MaxQueuedMoves, 10_000)
 	config.MaxEndedMoves = cmp.Or(config.MaxEndedMoves, 10_000)
-	return &Service{config: config}
+	config.Replacement.ReplaceAfter = cmp.Or(config.Replacement.ReplaceAfter, replacement.DefaultReplaceAfter)
+	config.Replacement.MaxRunningCount = cmp.Or(config.Replacement.MaxRunningCount, replacement.DefaultMaxRunningCount)
+	return &Service{config: config, replacer: &replacement.Worker{Limits: config.Replacement, Logger: config.Logger}}
 }
 
 // Run maintains a session whenever this node leads. It returns once ctx has ended and every worker
@@ -139,6 +144,8 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 	current.workers.Go(current.watchOutages)
 	balancer := leaderbalance.Balancer{ListGroups: current.listLeaderPlacement, OfferLeadership: current.offerLeadership}
 	current.workers.Go(func() { balancer.Run(current.ctx) })
+	current.workers.Go(func() { s.replacer.Run(current.ctx, replacementCluster{s, current}) })
+	current.workers.Go(func() { current.runAnnouncementCopies(&s.replacer.Registry) })
 	current.workers.Go(current.runOwnerChecks)
 	current.workers.Go(current.runRelayedPolls)
 	current.workers.Go(current.runRegistryUpdates)

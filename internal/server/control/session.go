@@ -15,6 +15,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/server/balancer"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/control/entryindex"
 	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
@@ -38,6 +39,16 @@ type session struct {
 	unresolvedWriteTerm *atomic.Uint64
 	// announcementDeadline ends the announcementPeriod; zero if the loaded records need none.
 	announcementDeadline time.Time
+	// rebuild is nil if there was none. While it is unfinished, staleNames and staleMoveIDs have the stored entries and
+	// moves, which the session lacks. All three are set by the load.
+	rebuild      *clusterpb.ControlRebuild
+	staleNames   []string
+	staleMoveIDs []uint64
+	// replacingRebuildID is a later rebuild than that, which a data group has adopted; 0 if no poll has shown one.
+	replacingRebuildID atomic.Uint64
+	discovery          groupDiscovery
+
+	balancer *balancer.Balancer
 
 	// registries has the group IDs behind the polls' registry digests, and registryFetches the requests for missing ones.
 	registries      registrycache.Cache
@@ -81,16 +92,21 @@ type session struct {
 	trackers map[uint64]*moveTracker
 	// intents has an element for each unfinished creation or drop, by operation ID.
 	intents map[uint64]*partitionIntent
+	// mergeCount is ownership.Records.MergeCount.
+	mergeCount uint64
 	// droppedAt has the time of each recent drop, by partition name. hasPredecessor is whether an earlier session can
 	// have dropped others.
 	droppedAt      map[string]time.Time
 	hasPredecessor bool
 	// joiningNodes maps the new node of each ReplaceNode call in progress to its group.
 	joiningNodes map[*bulkmoverpb.NodeAddress]uint64
-	// oldRecordsProof describes a group with an unknown_operation_id; empty if there is none.
+	// oldRecordsProof describes a group with an unknown_operation_id, or a rebuild in progress; empty if there is neither.
 	oldRecordsProof string
 	// foreignAnnouncement is zero if there was none.
 	foreignAnnouncement foreignAnnouncement
+	// balancerSettings is never nil. balancerHistory has the balancer's latest actions other than moves.
+	balancerSettings *bulkmoverpb.BalancerSettings
+	balancerHistory  []*bulkmoverpb.BalancerAction
 	// outages is immutable; watchOutages replaces it.
 	outages outages
 	// changed announces each change to a record or a tracker.
@@ -114,9 +130,11 @@ func newSession(ctx context.Context, config Config, term uint64) *session {
 		trackers:              map[uint64]*moveTracker{},
 		intents:               map[uint64]*partitionIntent{},
 		droppedAt:             map[string]time.Time{},
+		discovery:             groupDiscovery{nodes: map[uint64][]*bulkmoverpb.NodeAddress{}},
 		joiningNodes:          map[*bulkmoverpb.NodeAddress]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.balancer, s.balancerSettings = balancer.New(balancedCluster{s}, s.Logger), balancer.NewDefaultSettings()
 	return s
 }
 
@@ -158,6 +176,7 @@ func (s *session) loadRecords() error {
 	if err := s.Store.Load(s.ctx, s.term, records.DecodeRecord); err != nil {
 		return err
 	}
+	s.loadRebuild(records)
 	reopenUnrevokedMoves(records)
 	var upgradedGroupIDs []uint64
 	for id, record := range records.Groups {
@@ -165,7 +184,7 @@ func (s *session) loadRecords() error {
 			record.LastId, upgradedGroupIDs = new(records.LastID), append(upgradedGroupIDs, id)
 		}
 	}
-	if !wereConfirmed(records.Groups, s.Store.GetUnprovenStartID()) {
+	if !wereConfirmed(records.Groups, s.getUnprovenStartID()) {
 		s.announcementDeadline = time.Now().Add(announcementPeriod)
 	}
 	records.Groups[controlGroupID] = s.getControlRecord()
@@ -174,6 +193,7 @@ func (s *session) loadRecords() error {
 	s.hasPredecessor = records.LastID > 0
 	s.workers.Go(s.runProgressSaves)
 	s.applyChanges(records)
+	s.workers.Go(func() { s.balancer.Run(s.ctx) })
 	s.Logger.Info("loaded the control records", "term", s.term, "group_count", len(records.Groups),
 		"partition_count", len(records.Entries), "move_count", len(records.Moves))
 	err := s.runTransaction(func(changes *changeSet) error {
@@ -260,6 +280,10 @@ func (s *session) applyChanges(changes *changeSet) {
 	}
 	if changes.GroupChanges != nil {
 		s.groupChanges = changes.GroupChanges
+	}
+	s.balancerSettings = cmp.Or(changes.BalancerSettings, s.balancerSettings)
+	if changes.BalancerHistory != nil {
+		s.balancerHistory = changes.BalancerHistory
 	}
 	for _, record := range changes.Groups {
 		s.applyGroup(record)

@@ -5,14 +5,20 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
+	"github.com/porchester-graph/bulkmover/move/division"
+	"github.com/porchester-graph/bulkmover/move/grpcpeer"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // A split is the creation of its upper part's entry, which fixes the key before any group learns of it. Any leader then
@@ -71,7 +77,7 @@ func (s *Service) ListRanges(ctx context.Context, request *bulkmoverpb.LookupReq
 	return response, nil
 }
 
-// checkRangeIdle refuses a change to the range of entry during a move, a split or a drop. It requires mutex.
+// checkRangeIdle refuses a change to the range of entry during a move, a split, a merge or a drop. It requires mutex.
 func (s *session) checkRangeIdle(entry *clusterpb.DirectoryEntry) error {
 	partition := messagepb.GetPartitionName(entry.Name)
 	if entry.State == clusterpb.DirectoryEntry_STATE_DROPPING {
@@ -83,10 +89,13 @@ func (s *session) checkRangeIdle(entry *clusterpb.DirectoryEntry) error {
 	return cmp.Or(s.checkNoUnfinishedSplit(entry), s.checkNoPendingAbort(entry))
 }
 
-// checkNoUnfinishedSplit requires mutex.
+// checkNoUnfinishedSplit also refuses during a merge. It requires mutex.
 func (s *session) checkNoUnfinishedSplit(entry *clusterpb.DirectoryEntry) error {
 	if upper := s.getRecordsView().FindUnfinishedSplit(entry); upper != nil {
 		return newUnconfirmedCreationRefusal(upper)
+	}
+	if upper := s.getRecordsView().FindUnfinishedMerge(entry); upper != nil {
+		return newUnfinishedMergeRefusal(upper)
 	}
 	return nil
 }
@@ -223,13 +232,17 @@ func (s *session) checkSplit(parent *clusterpb.DirectoryEntry, key []byte, range
 	case rangeCount >= maxRangeCount:
 		return bulkmoverpb.NewInvalid("partition %q has %d ranges, which is the limit", partition, rangeCount)
 	case ownership.IsSourceRetained(arrival) && !hasRetentionExpired(arrival.Move):
-		return bulkmoverpb.NewInvalid("group %d keeps its copy of partition %q for a reversal of move %d; "+
-			"wait until that ends, or run 'bulkmover move finalize %[3]d'", arrival.Move.SourceGroup, partition, arrival.Move.Id)
+		return newKeptSourceRefusal(partition, arrival.Move)
 	case s.outages.includes(parent.Group):
 		// The intent would block the range until the group returns.
 		return bulkmoverpb.NewUnavailable("%s", s.outages.describeGroup(parent.Group))
 	}
 	return nil
+}
+
+func newKeptSourceRefusal(partition string, move *bulkmoverpb.Move) error {
+	return bulkmoverpb.NewInvalid("group %d keeps its copy of partition %q for a reversal of move %d; "+
+		"wait until that ends, or run 'bulkmover move finalize %[3]d'", move.SourceGroup, partition, move.Id)
 }
 
 // proposeSplit is proposeCreation for the upper part of a split.
@@ -245,5 +258,21 @@ func (s *session) proposeSplit(upper *clusterpb.DirectoryEntry, owner *group) er
 		ownership.NewAtomicPrefixCommand(parent.Name, upper.OperationId, upper.AtomicPrefix)); err != nil && !isRejected(err) {
 		return err
 	}
+	if err := s.prepareReplicas(owner, clusterpb.Preparation_PREPARATION_SPLIT, parent.Name, upper.OperationId); err != nil && s.ctx.Err() == nil {
+		s.Logger.Warn("a split is not prepared, and can pause its range for longer", "partition", parent.Name, "error", err)
+	}
 	return s.proposeOrFence(upper, owner, ownership.NewSplitCommand(parent.Name, upper))
+}
+
+// prepareReplicas runs a division.Preparer for the range with name.
+func (s *session) prepareReplicas(owner *group, preparation clusterpb.Preparation, name string, operationID uint64) error {
+	calls := transfer.NewCalls(time.Now())
+	preparer := division.NewPreparer(calls, preparation, name, operationID)
+	execute := grpcpeer.NewExecutor(func(address clusterpb.PeerAddress) (grpc.ClientConnInterface, error) {
+		return s.Pool.Get(address, transport.ClassControl)
+	})
+	err := transfer.Run(s.ctx, calls, execute, func() bool {
+		return preparer.Step(&clusterpb.GroupAddress{Id: owner.id, Nodes: s.getNodes(owner)})
+	})
+	return cmp.Or(err, preparer.Err)
 }

@@ -48,7 +48,7 @@ func (s *session) buildGroupStatus(target *group, poll groupPoll) *bulkmoverpb.G
 		status = cmp.Or(proto.CloneOf(relayed), status)
 	}
 	status.Draining = record.Draining
-	if record.UnknownOperationId != 0 {
+	if record.UnknownOperationId != 0 && !s.isRebuilding() {
 		status.Conflicts = append(status.Conflicts,
 			"No partition can be created, dropped or moved, because "+describeOldRecords(record)+".")
 	}
@@ -66,7 +66,7 @@ func describeLeaderlessNode(
 	}
 	for _, known := range lastKnown.GetNodes() {
 		if known.Id == address.Id && answer == nil {
-			node.Voter, node.ReplicaId = known.Voter, known.ReplicaId
+			node.Voter, node.ReplicaId, node.Zone, node.ReplacesNodeId = known.Voter, known.ReplicaId, known.Zone, known.ReplacesNodeId
 		}
 	}
 	node.Id, node.Address, node.Live, node.Current, node.Ready =
@@ -194,6 +194,7 @@ func (s *Service) GetStatus(
 	status, groups, polls := current.collectGroupStatuses(refreshContext, getMaxStatusAge)
 	current.addMissingPartitions(status.Groups, groups, polls)
 	current.addForcedRecoveryConflicts(status.Groups)
+	s.replacer.AddToStatus(status)
 	status.Moves, status.LoadHistory = current.listMoves(ctx, 0), current.getHistory(request.GetHistoryGroup())
 	if current.ctx.Err() != nil {
 		return nil, current.newEndedRefusal()

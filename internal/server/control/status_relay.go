@@ -42,10 +42,14 @@ func (s *session) listRelays() []clusterpb.PeerAddress {
 // fetchRelayedStatus returns the status of target if another node reaches its leader, and otherwise nil. It serves
 // only reports: the control leader still cannot send the group a command.
 func (s *session) fetchRelayedStatus(ctx context.Context, target *group) (relayed *bulkmoverpb.GroupStatus) {
+	if s.isAwaitingAdmission(target) {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := &clusterpb.GetGroupStatusRequest{
 		RelayedGroup: &clusterpb.GroupAddress{Id: target.id, Nodes: s.getNodes(target)}, Progress: s.recorder.GetProgress(target.id),
+		ControlRebuildId: target.rebuildID,
 	}
 	var calls sync.WaitGroup
 	var firstAnswer sync.Once

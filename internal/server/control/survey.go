@@ -51,12 +51,12 @@ func (s *session) runOwnerChecks() {
 	}
 }
 
-// listGroupsIfOldRecordsAreAwaited returns every data group if the records are old and a forced recovery waits for them.
+// listGroupsIfOldRecordsAreAwaited returns every data group if the records are old, and a forced recovery or a rebuild waits for them.
 func (s *session) listGroupsIfOldRecordsAreAwaited() []uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, target := range s.groups {
-		if poll := target.getLatestPoll(); s.oldRecordsProof != "" && poll.hasLeader && s.awaitsDirectory(poll.status) {
+		if poll := target.getLatestPoll(); s.isRebuilding() || s.oldRecordsProof != "" && poll.hasLeader && s.awaitsDirectory(poll.status) {
 			return groupTable{s}.ListGroupIDs()
 		}
 	}
@@ -100,18 +100,28 @@ func (s *session) refreshClaims(cache *claimCache) (listedIDs []uint64) {
 func (s *session) fetchInventories(ctx context.Context, groupIDs []uint64) map[uint64]*bulkmoverpb.GroupStatus {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	return collectStatuses(groupIDs, func(id uint64) (*bulkmoverpb.GroupStatus, error) {
+		target, err := s.getGroup(id)
+		if err != nil {
+			return nil, err
+		}
+		// The poller logs the errors.
+		status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{
+			ListsOwnedPartitions: true, OmitsRegistryGroups: true, IncludesCatalog: s.isRebuilding(),
+		})
+		target.hasMissedOwnerCheck.Store(err != nil)
+		return status, err
+	})
+}
+
+// collectStatuses calls fetchStatus for groupIDs concurrently, and returns the answers by ID.
+func collectStatuses(groupIDs []uint64, fetchStatus func(id uint64) (*bulkmoverpb.GroupStatus, error)) map[uint64]*bulkmoverpb.GroupStatus {
 	statuses := map[uint64]*bulkmoverpb.GroupStatus{}
 	var resultMutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, id := range groupIDs {
-		target, err := s.getGroup(id)
-		if err != nil {
-			continue
-		}
 		calls.Go(func() {
-			// The poller logs the errors.
-			status, err := target.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true, OmitsRegistryGroups: true})
-			if target.hasMissedOwnerCheck.Store(err != nil); err == nil {
+			if status, err := fetchStatus(id); err == nil {
 				resultMutex.Lock()
 				defer resultMutex.Unlock()
 				statuses[id] = status

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	minMovePollInterval = 100 * time.Millisecond
-	maxMovePollInterval = time.Second
-	endWatchDuration    = time.Second
+	minActivationPollInterval = 10 * time.Millisecond
+	minMovePollInterval       = 100 * time.Millisecond
+	maxMovePollInterval       = time.Second
+	endWatchDuration          = time.Second
 	// The moves with more than both imminentEndSeconds and imminentEndBytes left share maxProgressPollsPerSecond.
 	imminentEndSeconds        = 3
 	imminentEndBytes          = 64 << 20
@@ -126,6 +127,9 @@ func (s *session) getPollInterval(tracker *moveTracker, record *clusterpb.MoveRe
 		// The release is due then, unless the read-back is unfinished, which can take hours.
 		expectedWait := max(time.Until(keptUntil), time.Since(keptUntil)/10)
 		return max(min(time.Duration(len(s.trackers))*time.Second/maxKeptCopyPollsPerSecond, expectedWait), maxMovePollInterval)
+	case ownership.HasEnded(record):
+		// A follower usually applies the activation a few milliseconds after its leader.
+		return min(max(time.Since(time.UnixMilli(record.Move.EndedUnixMs))/2, minActivationPollInterval), minMovePollInterval)
 	case ownership.IsRunning(record) && (options.Paused || options.HoldCutover || isEndDistant(tracker.progress)):
 		return min(max(time.Duration(len(s.trackers))*time.Second/maxProgressPollsPerSecond, minMovePollInterval),
 			maxMovePollInterval)

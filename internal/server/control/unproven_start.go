@@ -16,7 +16,7 @@ import (
 
 // After an unproven start, every disk of the control group can be an old copy, and any one data group can hold the only
 // proof of that. So the records start no operation, deny no partition and complete no restore until each data group has
-// reported its operations, or an operator has declared it lost. See journal/bug-old-control-records.md.
+// reported its operations, or an operator has declared it lost. See journal/bugs/ownership.md#old-control-records.
 
 // listDataGroups returns, in order, the IDs of the data groups that are not declared lost and for which isSelected
 // holds. It requires mutex.
@@ -32,7 +32,7 @@ func (s *session) listDataGroups(isSelected func(*group) bool) (ids []uint64) {
 
 // listUnreportedGroups returns the groups that the records wait for. It requires mutex.
 func (s *session) listUnreportedGroups() []uint64 {
-	startID := s.Store.GetUnprovenStartID()
+	startID := s.getUnprovenStartID()
 	return s.listDataGroups(func(target *group) bool { return !ownership.HasReported(target.record, startID) })
 }
 
@@ -60,17 +60,24 @@ func (s *session) listAwaitedGroups(groupID uint64) []uint64 {
 
 // describeAwaitedReports returns a condition, and what the operator can do about it. It requires mutex.
 func (s *session) describeAwaitedReports(groupIDs []uint64) string {
-	var ids []string
 	for _, id := range groupIDs {
 		if nodes := s.groups[id].otherControlNodes; len(nodes) > 0 {
 			return fmt.Sprintf("only one control group runs. Nodes %s belong to a later one; stop the nodes that they have replaced",
 				nodelist.FormatNodes(nodes))
 		}
-		ids = append(ids, strconv.FormatUint(id, 10))
 	}
 	return fmt.Sprintf("every data group has reported, because the control group's disks may be old. Missing: group %[1]s. "+
 		"Start or accept each one; if it is lost, run 'bulkmover group accept-restore 0 --yes --lost-groups %[1]s'",
-		strings.Join(ids, ","))
+		formatIDs(groupIDs))
+}
+
+// formatIDs returns ids as the value of a flag.
+func formatIDs(ids []uint64) string {
+	formatted := make([]string, len(ids))
+	for index, id := range ids {
+		formatted[index] = strconv.FormatUint(id, 10)
+	}
+	return strings.Join(formatted, ",")
 }
 
 // compareWaitingLogs takes the place of the poll of a group that has no leader because its nodes cannot prove their

@@ -12,7 +12,7 @@ import (
 
 // A restore stops serving each store that the directory does not assign to its group. The directory of an earlier release can
 // be wrong about a served store, so the first poll after an upgrade corrects it.
-// See journal/bug-restore-deletes-upgraded-partition.md.
+// See journal/bugs/upgrades.md#restore-deletes-upgraded-partition.
 
 // checkUpgradedEntries must precede a fence. status lists the owned partitions, and is from a poll that began at startTime.
 func (s *session) checkUpgradedEntries(target *group, status *bulkmoverpb.GroupStatus, startTime time.Time) error {

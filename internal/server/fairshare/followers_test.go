@@ -40,11 +40,28 @@ func TestFollowerLimitsAnOverloadOnlyBesideALightPartitionOfItsLeader(t *testing
 		light.partition = lightName
 		leader.startSource(light)
 		leader.runFor(warmupDuration)
-		follower.scheduler.SetLeaderReport(leader.scheduler.GetLeaderReport(leader.getTime()))
+		follower.scheduler.SetLeaderReport(follower.getTime(), leader.scheduler.GetLeaderReport(leader.getTime()))
 		hot := follower.startSource(hotScans)
 		follower.runFor(time.Second)
 		if refusalCount := hot.takeResults().refusalCount; (refusalCount > 0) != isLimitExpected {
 			t.Errorf("with light partition %q at the leader, the follower refused %d calls", lightName, refusalCount)
+		}
+	}
+}
+
+func TestLeaderKeepsFewerReadsTheMoreItWrites(t *testing.T) {
+	// The usages are those of all replicas' reads, and of the writes.
+	for _, test := range []struct{ readUsage, writeUsage, minPercent, maxPercent float64 }{
+		{1, 0, maxFollowerPercent, maxFollowerPercent}, {1, 0.25, 80, 85}, {1, 2, maxFollowerPercentWithWrites, maxFollowerPercentWithWrites},
+		{1, 5, 0, 0}, {0, 0, 0, 0},
+	} {
+		busy := &share{}
+		for range 100 {
+			leaderReadUsage := test.readUsage * (1 - busy.exactFollowerPercent/100)
+			busy.updateFollowerPercent(&observation{usage: leaderReadUsage + test.writeUsage, readUsage: leaderReadUsage}, true, updateInterval)
+		}
+		if percent := busy.exactFollowerPercent; percent < test.minPercent-0.2 || percent > test.maxPercent {
+			t.Errorf("with %+v, followers get %.1f%% of the reads", test, percent)
 		}
 	}
 }

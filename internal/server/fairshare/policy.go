@@ -2,6 +2,7 @@ package fairshare
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -18,13 +19,14 @@ const (
 	// In a second, the logarithm of the scale rises by at most increaseRate, and falls by at most decreaseRate.
 	increaseRate, decreaseRate = 0.4, 5.0
 	maxHoldSeconds             = 6
-	// Neighbors that are slow after otherCauseTimeout at minScale get a new baseline.
-	otherCauseTimeout = 3 * time.Second
 	// A partition may always make neighborRateFactor times as many calls as its neighbors together, while that keeps their
 	// sum under spareCoreFraction of the cores. One that has just moved here has no normal usage yet.
 	neighborRateFactor, spareCoreFraction = 2, 0.6
 	// Gets and writes cost about the same CPU time in every partition, so equalRateFactor times as many are always allowed.
 	equalRateFactor = 1.5
+	// A partition's writes may always double, up to harmlessWriteRatePerCore units a second. On a machine that other
+	// processes saturate, their measured time fills a window at rates that delay no neighbor.
+	harmlessWriteRatePerCore = 250
 	// The scale returns to 1 after scaleTimeout without a limited partition.
 	scaleTimeout = time.Second
 	// A partition with over drainingFactor times its window in progress has calls from before it had a neighbor.
@@ -32,8 +34,8 @@ const (
 	drainingFactor, drainTimeout = 3, 3 * updateInterval
 	// A limited partition's window has a weight, up to maxWeight or its inverse, with which their usages converge.
 	maxWeight = 2
-	// A heavy partition counts as light below lightUsageFraction of the highest usage.
-	lightUsageFraction = 0.5
+	// A partition is dominated below dominatedUsageFraction of the highest usage, and otherwise dominant.
+	dominatedUsageFraction = 0.5
 )
 
 // observation describes one partition at the end of an interval.
@@ -43,21 +45,28 @@ type observation struct {
 	// baselineSeconds is the lowest baseline of its kinds of calls, or 0 if it has none.
 	baselineSeconds float64
 	unitRates       [kindCount]float64
-	// samples and slowSamples are decaying counts of its successful calls. newSlowSamples counts only this interval.
-	samples, slowSamples, newSlowSamples [kindCount]float64
+	// samples is a decaying count of its successful calls. newSlowSamples and newSampleCounts count only this interval.
+	samples, newSlowSamples [kindCount]float64
+	newSampleCounts         [kindCount]int
+	slowdowns               [kindCount]slowdown
+}
+
+func (o *observation) isDominated(maxUsage float64) bool {
+	return o.usage < dominatedUsageFraction*maxUsage
 }
 
 // isLight compares usages too, because an overload that is not limited fills the windows of its neighbors as well.
 func (o *observation) isLight(maxUsage float64) bool {
-	return o.isInteractive && (!o.isHeavy || o.usage < lightUsageFraction*maxUsage)
+	return o.isInteractive && (!o.isHeavy || o.isDominated(maxUsage))
 }
 
 // nodeLoad tells whether the latencies of an interval can count as normal.
 type nodeLoad int
 
 const (
-	// loadNormal includes neighbors that are slow although the scale is at its lowest: that has another cause.
 	loadNormal nodeLoad = iota
+	// loadLent has a limited partition, and loadLimited one whose window is near its lowest.
+	loadLent
 	loadLimited
 	// loadSaturated is a backlog that no window has bounded.
 	loadSaturated
@@ -70,9 +79,13 @@ type decision struct {
 	windows windows
 	load    nodeLoad
 	// meanUsage is that of the limited partitions.
-	meanUsage    float64
-	limitedCount int
-	neighbors    neighborSummary
+	meanUsage float64
+	// maxUsage and totalUsage are those of all partitions.
+	maxUsage, totalUsage float64
+	slowdown             slowdown
+	hasDominatedNeighbor bool
+	limitedCount         int
+	neighbors            neighborSummary
 }
 
 // neighborSummary describes the interactive partitions that are not heavy.
@@ -81,14 +94,12 @@ type neighborSummary struct {
 	unitRates [kindCount]float64
 	// baselineSeconds is the lowest of them, or 0 if none has one.
 	baselineSeconds float64
-	// slowFraction is that of the worst kind of call.
-	slowFraction float64
 	// newSlowSeconds is the time in which the neighbors make as many calls as were slow in this interval.
 	newSlowSeconds float64
 }
 
 func summarizeNeighbors(observations []observation) (summary neighborSummary) {
-	var samples, slowSamples, newSlowSamples [kindCount]float64
+	var samples, newSlowSamples [kindCount]float64
 	for index := range observations {
 		o := &observations[index]
 		if !o.isInteractive || o.isHeavy {
@@ -101,16 +112,33 @@ func summarizeNeighbors(observations []observation) (summary neighborSummary) {
 		for kind := range kindCount {
 			summary.unitRates[kind] += o.unitRates[kind]
 			samples[kind] += o.samples[kind]
-			slowSamples[kind] += o.slowSamples[kind]
 			newSlowSamples[kind] += o.newSlowSamples[kind]
 		}
 	}
 	for kind := range kindCount {
-		summary.slowFraction = max(summary.slowFraction, slowSamples[kind]/(samples[kind]+priorSampleCount))
 		summary.newSlowSeconds = max(summary.newSlowSeconds,
 			slowTimeConstant.Seconds()*newSlowSamples[kind]/(samples[kind]+priorSampleCount))
 	}
 	return summary
+}
+
+// findSlowdown returns the worst slowdown of a kind of call that applies to most such calls of the dominated partitions.
+func findSlowdown(observations []observation, maxUsage float64) (worst slowdown) {
+	for kind := range kindCount {
+		var counts [slowdownGeneral + 1]float64
+		for index := range observations {
+			if o := &observations[index]; o.isInteractive && o.isDominated(maxUsage) && o.samples[kind] >= 1 {
+				counts[o.slowdowns[kind]] += o.samples[kind]
+			}
+		}
+		if counts[slowdownGeneral] > counts[slowdownNone]+counts[slowdownTail] {
+			return slowdownGeneral
+		}
+		if counts[slowdownGeneral]+counts[slowdownTail] > counts[slowdownNone] {
+			worst = slowdownTail
+		}
+	}
+	return worst
 }
 
 // controller is the state that the windows of a node share.
@@ -120,8 +148,6 @@ type controller struct {
 	holdSeconds float64
 	// These have passed since a partition was limited, and since one was draining.
 	unlimitedTime, drainedTime time.Duration
-	// harmedTime is how long the scale has been near minScale.
-	harmedTime time.Duration
 }
 
 func newController(coreCount int) controller {
@@ -150,6 +176,7 @@ func (c *controller) decideWindows(observations []observation, elapsed time.Dura
 	limitedCount := 0
 	c.drainedTime += elapsed
 	for index := range observations {
+		result.maxUsage, result.totalUsage = max(result.maxUsage, observations[index].usage), result.totalUsage+observations[index].usage
 		if observations[index].isDraining {
 			c.drainedTime = 0
 		}
@@ -170,15 +197,18 @@ func (c *controller) decideWindows(observations []observation, elapsed time.Dura
 	} else if limitedCount > 0 && neighbors.baselineSeconds > 0 {
 		c.scale = min(max(c.scale*c.computeFactor(neighbors, min(elapsed, 2*updateInterval).Seconds()), minScale), maxScale)
 	}
-	if c.harmedTime += elapsed; c.scale > 1.5*minScale {
-		c.harmedTime = 0
-	}
 	switch {
 	case c.drainedTime < drainTimeout:
 		result.load = loadSaturated
-	case limitedCount > 0 && (c.harmedTime < otherCauseTimeout || c.scale > minScale || neighbors.slowFraction <= targetSlowFraction):
+	case limitedCount > 0 && c.scale > 1.5*minScale:
+		result.load = loadLent
+	case limitedCount > 0:
 		result.load = loadLimited
 	}
+	result.slowdown = findSlowdown(observations, result.maxUsage)
+	result.hasDominatedNeighbor = slices.ContainsFunc(observations, func(o observation) bool {
+		return o.isInteractive && o.isDominated(result.maxUsage)
+	})
 	result.windows, result.limitedCount, result.neighbors = c.computeWindows(limitedCount), limitedCount, neighbors
 	return result
 }
@@ -213,6 +243,7 @@ func (s *share) updateCreditRate(o *observation, decided *decision) {
 		}
 	}
 	spareUsage := (spareCoreFraction*float64(s.scheduler.host.CoreCount) - neighbors.usage) / float64(max(decided.limitedCount, 1))
-	s.creditRate = max(normalHeadroom*s.normalUsage, min(neighborRateFactor*(s.equalUsage+scanUsage), spareUsage),
+	harmlessWriteRate := min(2*o.unitRates[KindWrite], harmlessWriteRatePerCore*float64(s.scheduler.host.CoreCount))
+	s.creditRate = max(harmlessWriteRate*s.getUnitCost(KindWrite).Seconds(), creditFactors[s.period.creditSlowdown]*s.normalUsage, min(neighborRateFactor*(s.equalUsage+scanUsage), spareUsage),
 		equalRateFactor*s.equalUsage/float64(max(decided.limitedCount, 1)))
 }

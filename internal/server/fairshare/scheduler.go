@@ -29,8 +29,11 @@ type Scheduler struct {
 	shares sync.Map
 	// lightCount is the number of shares with isLight.
 	lightCount atomic.Int64
-	// windows holds the controller's latest decision.
-	windows atomic.Pointer[windows]
+	// lowPriorityNames is never nil.
+	lowPriorityNames atomic.Pointer[[]string]
+	// windows and slowdown hold the controller's latest decision.
+	windows  atomic.Pointer[windows]
+	slowdown atomic.Uint32
 	// hasFollowerReads is true if any share has a followerPercent. leaderReport is nil unless the node is a follower.
 	hasFollowerReads atomic.Bool
 	leaderReport     atomic.Pointer[clusterpb.FollowerReadReport]
@@ -54,6 +57,7 @@ type Host struct {
 func New(host Host) *Scheduler {
 	s := &Scheduler{host: host, controller: newController(host.CoreCount)}
 	s.windows.Store(new(s.controller.computeWindows(0)))
+	s.lowPriorityNames.Store(new([]string))
 	return s
 }
 
@@ -246,7 +250,7 @@ func (s *Scheduler) update(now time.Time) {
 	elapsed := now.Sub(*previous)
 	var shares []*share
 	var observations []observation
-	maxUsage, startedCost := 0.0, time.Duration(0)
+	var startedCost time.Duration
 	for name, value := range s.shares.Range {
 		found := value.(*share)
 		found.collectWriteTimes(now)
@@ -254,7 +258,7 @@ func (s *Scheduler) update(now time.Time) {
 		// An idle partition is measured until its normal usage is 0.
 		if idleTime := now.Sub(found.calledAt); idleTime <= (periodCount+1)*periodDuration || found.needsMeasurement() {
 			shares, observations = append(shares, found), append(observations, found.endInterval(now, elapsed))
-			maxUsage, startedCost = max(maxUsage, observations[len(observations)-1].usage), startedCost+found.startedCost
+			startedCost += found.startedCost
 		} else if idleTime > shareIdleTimeout {
 			s.shares.Delete(name)
 		}
@@ -262,16 +266,22 @@ func (s *Scheduler) update(now time.Time) {
 	}
 	decided := s.controller.decideWindows(observations, elapsed)
 	s.windows.Store(&decided.windows)
+	s.slowdown.Store(uint32(decided.slowdown))
 	isNodeBusy, hasFollowerReads := startedCost > busyWindowCount*decided.windows.ordinary, false
+	var lowPriorityNames []string
 	for index, found := range shares {
 		found.mutex.Lock()
 		found.updateCreditRate(&observations[index], &decided)
-		found.updateFollowerPercent(observations[index].isBusyWithReads(maxUsage, isNodeBusy, found.equalUsage), elapsed)
+		found.updateFollowerPercent(&observations[index], observations[index].isBusy(decided.maxUsage, isNodeBusy, found.equalUsage), elapsed)
 		hasFollowerReads = hasFollowerReads || found.exactFollowerPercent > 0
-		found.updateLightness(now, observations[index].isLight(maxUsage))
+		if found.updatePriority(now, &observations[index], &decided) && len(lowPriorityNames) < maxLowPriorityCount {
+			lowPriorityNames = append(lowPriorityNames, found.name)
+		}
+		found.updateLightness(now, observations[index].isLight(decided.maxUsage))
 		found.weight = observations[index].computeWeight(found.weight, decided.meanUsage, elapsed)
-		found.updateBaselines(elapsed, decided.load)
+		found.updatePeriod(&observations[index], &decided, elapsed)
 		found.mutex.Unlock()
 	}
 	s.hasFollowerReads.Store(hasFollowerReads)
+	s.lowPriorityNames.Store(&lowPriorityNames)
 }

@@ -297,7 +297,7 @@ func TestCallsAtTheNeighborsRateHaveCreditWhateverTheirMeasuredTime(t *testing.T
 	rates := [kindCount]float64{KindGet: 5000}
 	own := observation{isHeavy: true, unitRates: rates, usage: 5, readUsage: 5}
 	arrived.updateCreditRate(&own, &decision{limitedCount: 1, neighbors: neighborSummary{usage: 2, unitRates: rates}})
-	if arrived.creditRate <= own.usage || own.isBusyWithReads(own.usage, true, arrived.equalUsage) {
+	if arrived.creditRate <= own.usage || own.isBusy(own.usage, true, arrived.equalUsage) {
 		t.Errorf("the credit rate is %v; expected over %v, and no follower reads", arrived.creditRate, own.usage)
 	}
 }

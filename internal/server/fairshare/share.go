@@ -64,13 +64,13 @@ type share struct {
 	excessFraction                               float64
 	isHeavy                                      bool
 	creditedAt, calledAt, interactiveAt, lightAt time.Time
-	// Of periodElapsed, the partition was heavy for periodHeavy.
-	periodElapsed, periodHeavy time.Duration
+	period                                       periodState
 
 	// The partition has been busy for busyTime, less the time since in which it was not.
 	busyTime             time.Duration
 	exactFollowerPercent float64
 	refusalCount         uint64
+	lowPriorityUntil     time.Time
 }
 
 // storeUsage belongs to one range of a partition.
@@ -85,8 +85,11 @@ type kindState struct {
 	finishedUnits, sampleCount, slowCount int
 	workTime                              time.Duration
 	// These are decaying sums of those counts. unitRate is in units per second.
-	costUnits, costSeconds, samples, slowSamples, unitRate float64
-	baseline                                               baseline
+	costUnits, costSeconds, samples, unitRate float64
+	// normalRates is in units per second. periodUnits counts the current period.
+	normalRates movingMedian
+	periodUnits float64
+	baseline    baseline
 }
 
 // getUnitCost returns the mean cost of a unit of kind.
@@ -193,19 +196,19 @@ func (s *share) endInterval(now time.Time, elapsed time.Duration) observation {
 		state.costSeconds = state.costSeconds*costDecay + state.workTime.Seconds()
 		state.unitRate = state.unitRate*usageDecay + (1-usageDecay)*units/elapsed.Seconds()
 		state.samples = state.samples*slowDecay + float64(state.sampleCount)
-		state.slowSamples = state.slowSamples*slowDecay + float64(state.slowCount)
 		result.newSlowSamples[kind] = float64(state.slowCount)
-		state.baseline.periodUnits += units
+		result.newSampleCounts[kind], result.slowdowns[kind] = state.sampleCount, state.baseline.getSlowdown()
+		state.periodUnits += units
 		state.finishedUnits, state.sampleCount, state.slowCount, state.workTime = 0, 0, 0, 0
 
 		result.usage += state.unitRate * s.getUnitCost(kind).Seconds()
 		if kind != KindWrite {
 			result.readUsage = result.usage
 		}
-		s.normalUsage += state.baseline.unitRates.median * s.getUnitCost(kind).Seconds()
-		result.unitRates[kind], result.samples[kind], result.slowSamples[kind] = state.unitRate, state.samples, state.slowSamples
-		if p99s := &state.baseline.p99s; p99s.count > 0 && (result.baselineSeconds == 0 || p99s.median < result.baselineSeconds) {
-			result.baselineSeconds = p99s.median
+		s.normalUsage += state.normalRates.median * s.getUnitCost(kind).Seconds()
+		result.unitRates[kind], result.samples[kind] = state.unitRate, state.samples
+		if p99 := state.baseline.unloaded.p99.median; p99 > 0 && (result.baselineSeconds == 0 || p99 < result.baselineSeconds) {
+			result.baselineSeconds = p99
 		}
 	}
 	return result

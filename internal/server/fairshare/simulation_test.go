@@ -10,7 +10,8 @@ import (
 const (
 	simulatedCoreCount = 4
 	// roundTrip is the part of a call's latency that uses no core.
-	roundTrip = 2 * time.Millisecond
+	roundTrip     = 2 * time.Millisecond
+	stallDuration = 40 * time.Millisecond
 )
 
 // simulation is a node in virtual time whose cores take calls from one queue, in order of arrival.
@@ -23,6 +24,10 @@ type simulation struct {
 	writeTimes map[string]time.Duration
 	// addedLatency has a cause other than the node's load.
 	addedLatency time.Duration
+	// stallProbability is that with which a call is delayed by stallDuration, likewise.
+	stallProbability float64
+	// unmeasuredCostFactor multiplies the cost of each call to give the work that the scheduler is not told of. It can be negative.
+	unmeasuredCostFactor float64
 }
 
 type event struct {
@@ -148,8 +153,11 @@ func (s *simulation) StartCalls(calls []StartedCall) {
 
 func (s *simulation) runCall(call sentCall, ticket Ticket) {
 	c, startedAt, core := call.source, s.now, slices.Index(s.coreFreeAt[:], slices.Min(s.coreFreeAt[:]))
-	s.coreFreeAt[core] = max(s.coreFreeAt[core], s.now) + c.cost
+	s.coreFreeAt[core] = max(s.coreFreeAt[core], s.now) + time.Duration(float64(c.cost)*(1+s.unmeasuredCostFactor))
 	jitter := time.Duration(s.random.Int64N(int64(roundTrip)))
+	if s.stallProbability > 0 && s.random.Float64() < s.stallProbability {
+		jitter += stallDuration
+	}
 	s.schedule(s.coreFreeAt[core]-s.now+roundTrip+jitter+s.addedLatency, func() {
 		workTime := c.cost
 		if c.kind == KindWrite {

@@ -17,9 +17,8 @@ const (
 	maxQueuedCostPerCore, minQueueLength = 25 * time.Millisecond, 20
 	// maxQueuedBytes bounds a partition's waiting calls, other than the first of each flow.
 	maxQueuedBytes, queuedCallOverheadBytes = 8 << 20, 1 << 10
-	// A partition may always use normalHeadroom times its normal usage, so a slow disk or peer does not cause refusals.
-	// It can save that credit for creditDuration.
-	normalHeadroom, creditDuration = 1.25, 10 * time.Millisecond
+	// A partition can save its credit for creditDuration.
+	creditDuration = 10 * time.Millisecond
 	// Waiting calls start once 1/releaseDivisor of the window is free, so that several share a worker and a message.
 	releaseDivisor = 8
 )

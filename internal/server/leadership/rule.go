@@ -132,6 +132,10 @@ func (v *View) GetElectionRank() (rank int) {
 
 // Judge is one replica's memory of its group's leaders. The zero value is ready to use.
 type Judge struct {
+	// KeepsSlowLeader is for a group whose handover costs more than its latency is worth. Its leader is replaced only
+	// once it is Degraded.
+	KeepsSlowLeader bool
+
 	sampleCount int
 	// leaderID is the latest known leader, and leaderSince the sampleCount at which it was first seen.
 	leaderID    uint64
@@ -181,7 +185,7 @@ func (j *Judge) Decide(view *View) (successorID uint64, verdict Verdict) {
 		return 0, Comparable
 	}
 	minVerdict := Slow
-	if age <= LongWindow {
+	if age <= LongWindow || j.KeepsSlowLeader {
 		minVerdict = Degraded
 	}
 	// A request accepts the delay that the leader had at that time, and so stands until that has degraded.

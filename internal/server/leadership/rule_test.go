@@ -90,6 +90,17 @@ func TestLeaderIsReplacedByTheBestReplicaSoonerTheSlowerItIs(t *testing.T) {
 	}
 }
 
+func TestGroupThatKeepsASlowLeaderReplacesADegradedOne(t *testing.T) {
+	g := newModelGroup()
+	for index := range g.judges {
+		g.judges[index].KeepsSlowLeader = true
+	}
+	g.run(10*time.Minute, newSteadySamples(StealTime, 40, 6, 4))
+	g.requireHandoverCount(t, 0)
+	g.run(time.Minute, newSteadySamples(Network, 40, 5, 4))
+	g.requireOneHandover(t, 3, 10*time.Second)
+}
+
 func TestLeaderStays(t *testing.T) {
 	for name, getSample := range map[string]sampleFunc{
 		"the difference is small":        newSteadySamples(StealTime, 3, 0, 0),

@@ -31,3 +31,18 @@ func (n *node) warnOfChangedAddress(ctx context.Context) {
 		return nil
 	})
 }
+
+// warnOfReplacement tells a node that has returned during its replacement that it will still be removed.
+func (n *node) warnOfReplacement(ctx context.Context) {
+	var warnedID uint64
+	_ = notify.RunPeriodically(ctx, addressCheckInterval, func() error {
+		for _, member := range n.replica.GetMembers() {
+			if member.ReplacesNodeId == n.config.ID && member.NodeId != warnedID {
+				warnedID = member.NodeId
+				n.logger.Warn("another node is replacing this one, which will then exit; to keep this one, remove the other "+
+					"with `bulkmover node remove`", "replacement", member.NodeId)
+			}
+		}
+		return nil
+	})
+}

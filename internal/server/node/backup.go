@@ -1,30 +1,24 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"io"
 	"time"
+
+	"google.golang.org/grpc/peer"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/backup/filestream"
 	"github.com/porchester-graph/bulkmover/internal/backup/repository"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
-	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
-const (
-	maxFileBlockBytes = 256 << 10
-	maxChangeHold     = 366 * 24 * time.Hour
-	// silentCallerTimeout frees the memory of a file whose caller has stopped.
-	silentCallerTimeout = 30 * time.Second
-)
+const maxChangeHold = 366 * 24 * time.Hour
 
 // backupServer lets a command take one end of a transfer. It has the methods of peerServer that a transfer needs.
 type backupServer struct {
@@ -88,46 +82,9 @@ func (s backupServer) Propose(ctx context.Context, command *clusterpb.Command) (
 	return s.Server.Propose(ctx, command)
 }
 
-// runWhileCallerAdvances returns the result of transfer, or an error once that has not called onProgress for
-// silentCallerTimeout. The end of the handler then ends the stream, and with it transfer.
-func runWhileCallerAdvances(transfer func(onProgress func()) error) error {
-	timer, result := time.NewTimer(silentCallerTimeout), make(chan error, 1)
-	defer timer.Stop()
-	go func() { result <- transfer(func() { timer.Reset(silentCallerTimeout) }) }()
-	select {
-	case err := <-result:
-		return bulkmoverpb.ConvertToStatus(err)
-	case <-timer.C:
-		return bulkmoverpb.NewUnavailable("the transfer of a file has not advanced for %s", silentCallerTimeout)
-	}
-}
-
-func (s backupServer) ReadFile(request *clusterpb.ReadFileRequest, stream clustergrpc.Backup_ReadFileServer) error {
-	file, isHeld := s.bulk.OpenFile(request.File)
-	if !isHeld {
-		return bulkmoverpb.NewUnavailable("node %d does not hold file %s", s.config.ID, request.File.FormatChecksum())
-	}
-	return runWhileCallerAdvances(func(onProgress func()) error {
-		defer file.Close()
-		pacer, block := s.budget.NewSendPacer(request), make([]byte, maxFileBlockBytes)
-		limiter := pacing.NewLimiter()
-		limiter.SetRate(request.MaxBytesPerSecond)
-		limit := limiter.NewPacer(request)
-		for remainingBytes := request.File.Size; remainingBytes > 0; onProgress() {
-			data := block[:pacing.SelectWriteBytes(pacer, maxFileBlockBytes)]
-			data = data[:min(uint64(len(data)), remainingBytes, cmp.Or(request.MaxBytesPerSecond, remainingBytes))]
-			if _, err := io.ReadFull(file, data); err != nil {
-				return err
-			}
-			if err := cmp.Or(limit.Wait(stream.Context(), len(data)), pacer.Wait(stream.Context(), len(data))); err != nil {
-				return err
-			}
-			if err := stream.Send(&clusterpb.FileBlock{Data: data}); err != nil {
-				return err
-			}
-			remainingBytes -= uint64(len(data))
-		}
-		return nil
+func (s backupServer) DownloadFile(stream clustergrpc.Backup_DownloadFileServer) error {
+	return filestream.Serve(stream, func(connection *filestream.Connection) error {
+		return s.bulk.SendExternalFile(stream.Context(), connection, s.bulk.OpenFile)
 	})
 }
 
@@ -136,45 +93,29 @@ func (s backupServer) UploadChunk(stream clustergrpc.Backup_UploadChunkServer) e
 	if err != nil {
 		return err
 	}
-	chunk, work := header.Chunk, &clusterpb.ExportRequest{StoreId: header.StoreId}
+	chunk := header.Chunk
 	if size := chunk.GetFile().GetSize(); size == 0 || size > repository.MaxFileBytes || chunk.Range == nil || keyrange.IsEmpty(chunk.Range) {
 		return bulkmoverpb.NewInvalid("an upload needs a key range, and a file of 1 to %d bytes", repository.MaxFileBytes)
 	}
 	ctx := stream.Context()
-	err = s.bulk.HoldUpload(ctx, chunk.File, func(content *move.Buffer) (err error) {
-		if err := receiveFile(stream, chunk.File, s.budget.NewReceivePacer(work), content); err != nil {
+	caller, _ := peer.FromContext(ctx)
+	request := &clusterpb.StageFileRequest{
+		StoreId: header.StoreId, File: chunk.File, Holder: clusterpb.NewPeerAddress(0, 0, caller.Addr.String()).Encode(),
+	}
+	err = filestream.Serve(stream, func(connection *filestream.Connection) error {
+		return s.bulk.HoldUpload(ctx, chunk.File, func(content *move.Buffer) (err error) {
+			if err := s.bulk.ReceiveExternalFile(ctx, connection, request, content, func(uint64) {}); err != nil {
+				return err
+			}
+			chunk.Summary, err = partition.ComputeChunkSummary(ctx, content, chunk.Range, s.budget.NewReadPacer(request))
+			if err != nil && ctx.Err() == nil {
+				return bulkmoverpb.NewInvalid("file %s: %v", chunk.File.FormatChecksum(), err)
+			}
 			return err
-		}
-		chunk.Summary, err = partition.ComputeChunkSummary(ctx, content, chunk.Range, s.budget.NewReadPacer(work))
-		if err != nil && ctx.Err() == nil {
-			return bulkmoverpb.NewInvalid("file %s: %v", chunk.File.FormatChecksum(), err)
-		}
-		return err
+		})
 	})
 	if err != nil {
-		return bulkmoverpb.ConvertToStatus(err)
+		return err
 	}
-	return stream.SendAndClose(chunk)
-}
-
-func receiveFile(stream clustergrpc.Backup_UploadChunkServer, file *clusterpb.File, pacer pacing.Pacer, content *move.Buffer) error {
-	for uint64(content.Size()) < file.Size {
-		var block *clusterpb.FileBlock
-		if err := runWhileCallerAdvances(func(func()) (err error) {
-			block, err = stream.Recv()
-			return err
-		}); err != nil {
-			return err
-		}
-		if _, err := content.Write(block.Data); err != nil {
-			return err
-		}
-		if err := pacer.Wait(stream.Context(), len(block.Data)); err != nil {
-			return err
-		}
-	}
-	if received := content.DescribeFile(); received.Size != file.Size || received.FormatChecksum() != file.FormatChecksum() {
-		return errors.New("the uploaded file does not match its checksum")
-	}
-	return nil
+	return stream.Send(&clusterpb.FileBlock{Chunk: chunk})
 }

@@ -21,6 +21,6 @@ func (s kvServer) ConditionalBatch(
 	}
 	result, err := s.applyWrite(ctx, write)
 	return &bulkmoverpb.ConditionalBatchResponse{
-		Applied: result.Applied, Version: result.Version, WritePosition: result.Position,
+		Applied: result.Applied, Version: result.Version, WritePosition: result.Position, Bounds: result.Bounds,
 	}, err
 }

@@ -14,8 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/base/failuredomain"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
+	"github.com/porchester-graph/bulkmover/internal/server/replacement"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -33,12 +36,17 @@ const (
 	minChangeIndexBytes         = 256 << 10
 	minChunkBytes               = 16 << 10
 	minElectionTimeout          = 50 * time.Millisecond
+	minReplaceAfter             = time.Second
 )
 
 // Config describes a node. Its errors name the flags of "bulkmover node".
 type Config struct {
 	ClusterID string
 	ID, Group uint64
+	// Zone is empty for a node that shares no failure domain with another.
+	Zone string
+	// IsSpare makes the node wait for a group. Group is then 0, and Peers has only this node.
+	IsSpare bool
 	// Peers are the members of the group, this node included, at the addresses that others dial. Once
 	// the node has a log, the group's own membership replaces them.
 	Peers []*bulkmoverpb.NodeAddress
@@ -70,6 +78,8 @@ type Config struct {
 	IsDirect bool
 	// MaxMovesPerGroup and MaxMoves apply on the control group's leader; 0 selects the default.
 	MaxMovesPerGroup, MaxMoves int
+	// Replacement applies on the control group's leader.
+	Replacement replacement.Limits
 	// IsNewCluster lets a data group form 4.5 s sooner beside a control group without records. It is off because that
 	// group can lack its volumes. Set it only for the first start of a cluster; see journal/group-rebuild.md.
 	IsNewCluster bool
@@ -82,6 +92,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// IsStealTimeHidden, unless nil, reports whether the node emulates a machine without a hypervisor.
 	IsStealTimeHidden func() bool
+	// OnSpareJoin, unless nil, receives a spare's group before the node opens a connection as its member.
+	OnSpareJoin func(group uint64)
 }
 
 // Validate checks the values that need no access to the system.
@@ -95,6 +107,14 @@ func (c *Config) Validate() error {
 		return errors.New("--data-directory is required")
 	case c.getAddress() == "":
 		return fmt.Errorf("--peers must list this node, as %d=HOST:PORT", c.ID)
+	case c.IsSpare && (c.Group != 0 || len(c.Peers) > 1):
+		return errors.New("--spare conflicts with --group, and with other nodes in --peers")
+	case c.Group == clusterpb.NoGroup:
+		return fmt.Errorf("--group is %d; it must be lower", c.Group)
+	case c.Replacement.ReplaceAfter < minReplaceAfter:
+		return fmt.Errorf("--replace-after is %v; the minimum is %v", c.Replacement.ReplaceAfter, minReplaceAfter)
+	case c.Replacement.MaxRunningCount < 1:
+		return fmt.Errorf("--max-replacements is %d; the minimum is 1", c.Replacement.MaxRunningCount)
 	case len(c.ControlAddresses) == 0:
 		return errors.New("--control is required")
 	case c.Insecure && c.CertificateDirectory != "":
@@ -119,6 +139,9 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--election-timeout is %v; the minimum is %v", c.ElectionTimeout, minElectionTimeout)
 	case c.MaxMovesPerGroup < 0 || c.MaxMoves < 0:
 		return errors.New("--max-moves and --max-moves-per-group must not be negative")
+	}
+	if err := failuredomain.ValidateZone(c.Zone); err != nil {
+		return fmt.Errorf("--zone: %w", err)
 	}
 	for index, peer := range c.Peers {
 		if _, _, err := net.SplitHostPort(peer.Address); err != nil {
@@ -147,6 +170,19 @@ func (c *Config) loadCredentials() (*security.Credentials, error) {
 		return nil, fmt.Errorf("--certs: %w", err)
 	}
 	return credentials, nil
+}
+
+// openListeners returns no httpListener without an HTTPListenAddress.
+func (c *Config) openListeners(ctx context.Context) (listener, httpListener net.Listener, err error) {
+	if listener, err = c.openListener(ctx, c.ListenAddress); err != nil {
+		return nil, nil, fmt.Errorf("--listen: %w", err)
+	}
+	if c.HTTPListenAddress != "" {
+		if httpListener, err = c.openListener(ctx, c.HTTPListenAddress); err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("--http-listen: %w", err), listener.Close())
+		}
+	}
+	return listener, httpListener, nil
 }
 
 // openListener binds address, unless that would expose plaintext beyond loopback without Insecure.

@@ -8,6 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 )
 
 const (
@@ -28,15 +29,19 @@ func (n *node) getGroupProgress(
 	return recorder.GetGroupProgress(ctx, request)
 }
 
-// newRecorderClient fetches the control nodes' IDs, because a peer call names its node, and --control lists only addresses.
 func (n *node) newRecorderClient(ctx context.Context) (clustergrpc.ProgressRecorderClient, error) {
+	leader, _, err := n.newControlCaller(ctx)
+	return clustergrpc.NewProgressRecorderClient(leader), err
+}
+
+// newControlCaller fetches the control nodes' IDs, because a peer call names its node, and --control lists only addresses.
+func (n *node) newControlCaller(ctx context.Context) (*transport.GroupCaller, *bulkmoverpb.Route, error) {
 	route := &bulkmoverpb.Route{}
 	err := n.router.proxy.Invoke(ctx, bulkmoverpb.Directory_GetControlRoute_FullMethodName, &bulkmoverpb.Empty{}, route)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	leader := n.pool.NewGroupCaller(clusterpb.ListRouteAddresses(route))
-	return clustergrpc.NewProgressRecorderClient(leader), nil
+	return n.pool.NewGroupCaller(clusterpb.ListRouteAddresses(route)), route, nil
 }
 
 // runAnnouncements sends the group's status to the control group while this node leads and receives no polls. Records

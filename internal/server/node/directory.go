@@ -31,7 +31,17 @@ type identity struct {
 // lockDataDirectory creates or claims the data directory. It fails if another process has it, or if
 // it belongs to another node.
 func lockDataDirectory(fs vfs.FS, config Config) (io.Closer, error) {
-	directory := config.DataDirectory
+	lock, err := lockDirectory(fs, config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkIdentity(fs, config.DataDirectory, newIdentity(config, identityFormatVersion)); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func lockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 	if err := durablefs.CreateDirectory(fs, directory); err != nil {
 		return nil, fmt.Errorf("--data-directory: %w", err)
 	}
@@ -39,9 +49,6 @@ func lockDataDirectory(fs vfs.FS, config Config) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock data directory %s; it is in use by another process or is not writable: %w",
 			directory, err)
-	}
-	if err := checkIdentity(fs, directory, newIdentity(config, identityFormatVersion)); err != nil {
-		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }

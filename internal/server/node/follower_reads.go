@@ -45,7 +45,7 @@ func (n *node) getFollowerReadReport() *clusterpb.FollowerReadReport {
 func (n *node) observeFollowerReads(ctx context.Context) {
 	_ = notify.RunPeriodically(ctx, followerReportInterval, func() error {
 		reports, leader := n.replica.ListFollowerReadReports(), n.replica.GetLeadership()
-		n.shares.SetLeaderReport(reports[leader.NodeID])
+		n.shares.SetLeaderReport(time.Now(), reports[leader.NodeID])
 		if !leader.IsLeader {
 			reports = nil
 		}

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
@@ -17,6 +19,11 @@ const (
 	maxUnreservedResponseBytes = 64 << 10
 	// proxyStreamWindowBytes bounds what arrives of a larger response before the proxy has rejected it.
 	proxyStreamWindowBytes = 2 * maxUnreservedResponseBytes
+	// maxPredictedBytes bounds the memory that is reserved for responses before their owner has answered. It is under a
+	// third of the smallest ResponseBytes, so calls to a silent group leave the rest to other reads.
+	maxPredictedBytes = 16 << 20
+	// responseSizeCount bounds the remembered sizes. Reads whose hashes collide share one.
+	responseSizeCount = 256
 )
 
 // responseLimit is in the context of a forwarded read. The parts of a MultiGet for several ranges run concurrently.
@@ -49,11 +56,52 @@ func applyResponseLimit(
 	return err
 }
 
-// readWithReservation calls read, and repeats it after reserve has granted the memory of a response that was too large.
-func readWithReservation(
-	ctx context.Context, read func(context.Context) error, reserve func(ctx context.Context, totalBytes int) error,
+// listCallOptions keeps a forwarded read that expects a large response from being multiplexed.
+func listCallOptions(ctx context.Context) []grpc.CallOption {
+	if limit, hasLimit := ctx.Value(responseLimitKey{}).(*responseLimit); hasLimit && limit.maxBytes > maxUnreservedResponseBytes {
+		return []grpc.CallOption{grpc.EmptyCallOption{}}
+	}
+	return nil
+}
+
+// responsePredictor remembers how large the responses of forwarded reads have lately been. A large response that is not
+// predicted costs its owner the read twice, and its caller two round trips. It is safe for concurrent use.
+type responsePredictor struct {
+	// sizeBytes has a decaying maximum for each hash of a method and a partition.
+	sizeBytes [responseSizeCount]atomic.Int64
+	// reservedBytes is the sum of the predictions of the reads in progress, and at most maxPredictedBytes.
+	reservedBytes atomic.Int64
+}
+
+// readResponse calls read until it has filled response, within the memory that reserve has granted.
+func (p *responsePredictor) readResponse(
+	ctx context.Context, method, partition string, response proto.Message, read func(context.Context) error,
+	reserve func(ctx context.Context, totalBytes int) error,
 ) error {
-	for maxBytes, hasRepeated := maxUnreservedResponseBytes, false; ; hasRepeated = true {
+	recentBytes := &p.sizeBytes[xxh3.HashStringSeed(partition, xxh3.HashString(method))%responseSizeCount]
+	maxBytes := maxUnreservedResponseBytes
+	if predictedBytes := recentBytes.Load() * 5 / 4; predictedBytes > maxUnreservedResponseBytes {
+		if p.reservedBytes.Add(predictedBytes) <= maxPredictedBytes && reserve(ctx, int(predictedBytes)) == nil {
+			maxBytes = int(predictedBytes)
+			defer p.reservedBytes.Add(-predictedBytes)
+		} else {
+			p.reservedBytes.Add(-predictedBytes)
+		}
+	}
+	if err := readWithReservation(ctx, maxBytes, read, reserve); err != nil {
+		return err
+	}
+	sizeBytes := proto.Size(response)
+	recentBytes.Store(max(int64(sizeBytes), recentBytes.Load()*7/8))
+	return reserve(ctx, sizeBytes)
+}
+
+// readWithReservation calls read for a response of at most maxBytes. It repeats that after reserve has granted the
+// memory of a response that was too large.
+func readWithReservation(
+	ctx context.Context, maxBytes int, read func(context.Context) error, reserve func(ctx context.Context, totalBytes int) error,
+) error {
+	for hasRepeated := false; ; hasRepeated = true {
 		limit := &responseLimit{maxBytes: maxBytes}
 		err := read(context.WithValue(ctx, responseLimitKey{}, limit))
 		rejectedBytes := int(limit.rejectedBytes.Load())

@@ -11,9 +11,9 @@ import (
 
 // newHTTPServer bounds the size and the duration of each request, because a caller needs no certificate to send one.
 // A parsed header takes up to 14 times its size. Package pprof extends WriteTimeout by the duration of a profile.
-func (n *node) newHTTPServer() *http.Server {
+func newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler: n.newHTTPHandler(), MaxHeaderBytes: 8 << 10,
+		Handler: handler, MaxHeaderBytes: 8 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
 }

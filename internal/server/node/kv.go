@@ -92,7 +92,7 @@ func (s kvServer) readWithinLimits(
 		return work, err
 	}
 	defer viewSlot.Release()
-	slot, err := acquireSlot(ctx, s.readSlots, name)
+	slot, err := s.acquireReadSlot(ctx, name)
 	if err != nil {
 		return work, err
 	}
@@ -110,7 +110,7 @@ func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bu
 	response := &bulkmoverpb.GetResponse{FollowerReadPercent: s.getFollowerReadPercent(request.Partition)}
 	s.keySampler.RecordKey(request.Partition, request.Key)
 	return response, s.readStore(ctx, request, request.Key, fairshare.KindGet, func(store *partition.Store) (requestWork, error) {
-		slot, err := acquireSlot(ctx, s.readSlots, request.Partition)
+		slot, err := s.acquireReadSlot(ctx, request.Partition)
 		if err != nil {
 			return requestWork{}, err
 		}
@@ -160,21 +160,23 @@ func (s kvServer) MultiGet(
 
 func (s kvServer) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	response := &bulkmoverpb.ScanResponse{}
-	return response, s.scanPage(ctx, request, response, newRecordAppender(response))
+	return response, s.scanPage(ctx, request, response, func(view *partition.View, yield func()) (int, error) {
+		return readPage(ctx, view, request, response, yield, isScanToEnd(request))
+	})
 }
 
 // scanEncodedPage is Scan for a multiplexed call.
 func (s kvServer) scanEncodedPage(ctx context.Context, request *bulkmoverpb.ScanRequest) (multiplex.ScanPage, error) {
 	page := multiplex.NewScanPage(&bulkmoverpb.ScanResponse{})
-	return page, s.scanPage(ctx, request, page.ScanResponse, page.AddRecord)
+	return page, s.scanPage(ctx, request, page.ScanResponse, func(view *partition.View, yield func()) (int, error) {
+		return visitPage(ctx, view, request, page.ScanResponse, yield, page.AddRecord)
+	})
 }
 
-func (s kvServer) scanPage(
-	ctx context.Context, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse, addRecord func(key, value []byte),
-) error {
+func (s kvServer) scanPage(ctx context.Context, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse, read viewReader) error {
 	response.FollowerReadPercent = s.getFollowerReadPercent(request.Partition)
 	return s.readView(ctx, request, func(view *partition.View, yield func()) (int, error) {
-		byteCount, err := visitPage(ctx, view, request, response, yield, addRecord)
+		byteCount, err := read(view, yield)
 		startKey, _ := getScanBounds(request)
 		s.keySampler.RecordKey(request.Partition, startKey)
 		s.warming.Reads.RecordScan(request.Partition, startKey, byteCount)
@@ -188,6 +190,7 @@ func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (parti
 		byteCount += len(mutation.Key) + len(mutation.Value)
 	}
 	s.keySampler.RecordRequest(write.Partition, len(write.Mutations), func(index int) []byte { return write.Mutations[index].Key })
+	s.yieldIfLowPriority(ctx, write.Partition)
 	result, err := s.replica.Write(ctx, write, 0)
 	s.recordRequest(write.Partition, fairshare.KindWrite, startedAt, requestWork{byteCount: byteCount}, err)
 	if err == nil || !needsResultLookup(write, bulkmoverpb.GetRefusal(err)) {
@@ -202,7 +205,7 @@ func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (parti
 
 func (s kvServer) applyMutations(ctx context.Context, write *clusterpb.Write) (*bulkmoverpb.WriteResponse, error) {
 	result, err := s.applyWrite(ctx, write)
-	return &bulkmoverpb.WriteResponse{Version: result.Version, WritePosition: result.Position}, err
+	return &bulkmoverpb.WriteResponse{Version: result.Version, WritePosition: result.Position, Bounds: result.Bounds}, err
 }
 
 func (s kvServer) Put(ctx context.Context, request *bulkmoverpb.PutRequest) (*bulkmoverpb.WriteResponse, error) {
@@ -231,7 +234,8 @@ func (s kvServer) GetWritePosition(
 ) (*bulkmoverpb.GetWritePositionResponse, error) {
 	response := &bulkmoverpb.GetWritePositionResponse{}
 	return response, s.replica.Read(ctx, request.Partition, 0, func(store *partition.Store) error {
-		response.WritePosition = store.GetState().Summary.Results.GetEnd()
+		state := store.GetState()
+		response.WritePosition, response.Bounds = state.Summary.Results.GetEnd(), state.Bounds
 		return nil
 	})
 }
@@ -248,7 +252,7 @@ func (s kvServer) CompareAndSwap(
 		},
 	})
 	return &bulkmoverpb.CompareAndSwapResponse{
-		Swapped: result.Applied, Version: result.Version, WritePosition: result.Position,
+		Swapped: result.Applied, Version: result.Version, WritePosition: result.Position, Bounds: result.Bounds,
 	}, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/internal/base/failuredomain"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -33,6 +34,18 @@ func (c stateCollector) collectGroups(w sampleWriter) {
 			w.add("registered_group_members", "The group's members, as status reports them.", count,
 				"registered_group", id, "health", health)
 		}
+		zone := failuredomain.Zone.FindCritical(group.Nodes)
+		w.add("registered_group_critical_zone", "1 for a zone without which the group has no majority; 0 if there is none.",
+			convertFlag(zone != ""), "registered_group", id, "critical_zone", zone)
+		w.add("registered_group_waits_for_spare", "1 if no spare replaces a dead node of the group; status gives the reason.",
+			convertFlag(group.ReplacementWaitReason != ""), "registered_group", id)
+	}
+	spareCounts := map[string]float64{"": 0}
+	for _, spare := range cluster.Spares {
+		spareCounts[spare.Zone] += convertFlag(spare.UnavailableReason == "")
+	}
+	for zone, count := range spareCounts {
+		w.add("available_spares", "The spares that could replace a node.", count, "spare_zone", zone)
 	}
 }
 
@@ -44,17 +57,31 @@ func (c stateCollector) collectBackups(w sampleWriter) {
 	}
 }
 
-// collectStores sums over every copy on the node: owned, incoming and kept.
-func (c stateCollector) collectStores(w sampleWriter) {
+// listUsableStores returns every copy on the node that is not under repair: owned, incoming and kept.
+func (n *node) listUsableStores() (stores []*partition.Store) {
 	var lastIndexes map[uint64]uint64
-	c.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { lastIndexes = current.GetLastIndexes() })
-	var tableCount, changeIndexBytes uint64
+	n.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { lastIndexes = current.GetLastIndexes() })
 	for storeID := range lastIndexes {
-		if store := partition.GetUsable(c.replica.GetMoves().GetCopy(storeID)); store != nil {
-			state := store.GetState()
-			tableCount += store.GetTableCount()
-			changeIndexBytes += state.ChangeIndexAddedBytes - state.ChangeIndexTrimmedBytes
+		if store := partition.GetUsable(n.replica.GetMoves().GetCopy(storeID)); store != nil {
+			stores = append(stores, store)
 		}
+	}
+	return stores
+}
+
+func (n *node) sumStoredBytes() (storedBytes uint64) {
+	for _, store := range n.listUsableStores() {
+		storedBytes += store.GetStoredBytes()
+	}
+	return storedBytes
+}
+
+func (c stateCollector) collectStores(w sampleWriter) {
+	var tableCount, changeIndexBytes uint64
+	for _, store := range c.listUsableStores() {
+		state := store.GetState()
+		tableCount += store.GetTableCount()
+		changeIndexBytes += state.ChangeIndexAddedBytes - state.ChangeIndexTrimmedBytes
 	}
 	w.add("tables", "The table files of the node's partitions.", float64(tableCount))
 	w.add("change_index_bytes", "The size of the partitions' lists of written keys.", float64(changeIndexBytes))

@@ -12,7 +12,8 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/internal/server/control"
+	"github.com/porchester-graph/bulkmover/internal/server/balancer"
+	"github.com/porchester-graph/bulkmover/move/bulk"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -40,6 +41,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		if c.control != nil {
 			c.collectGroups(output)
 			c.collectBackups(output)
+			c.collectBalancer(output)
 			c.collectMoveHistory(output)
 		}
 	}
@@ -96,6 +98,11 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedMoveBytes), "purpose", "move")
 	w.add("received_bytes_total", receivedHelp, float64(status.Node.ReceivedRepairBytes), "purpose", "repair")
 	w.add("sent_bytes_total", "The bytes of files sent to other nodes.", float64(status.Node.SentFileBytes))
+	for activity, duration := range c.bulk.GetActivityTimes() {
+		direction, name := bulk.Activity(activity).GetLabels()
+		w.add("transfer_seconds_total", "The time in which the node's file transfers did, or waited for, one activity.",
+			duration.Seconds(), "direction", direction, "activity", name)
+	}
 	w.add("delay_seconds", "How much the node's machine would delay a request.", status.Node.DelayMs/1000)
 	w.add("slow", "1 if the node would serve clearly worse than another voter of its group.",
 		convertFlag(status.Node.SlowReason != ""), "reason", cmp.Or(status.Node.SlowReason, "none"))
@@ -115,9 +122,13 @@ func (c stateCollector) collectReplica(w sampleWriter) {
 	w.add("client_connection_limit",
 		"The most connections that may serve clients.", float64(c.resources.ClientConnectionCount))
 	w.add("partition_limit", "The most partitions that the node may hold.", float64(c.resources.StoreCount))
+	c.collectCertificateExpiry(w)
+}
+
+func (n *node) collectCertificateExpiry(w sampleWriter) {
 	var expiry int64
-	if c.credentials != nil {
-		expiry = c.credentials.GetExpiry().Unix()
+	if n.credentials != nil {
+		expiry = n.credentials.GetExpiry().Unix()
 	}
 	w.add("certificate_expiry_timestamp_seconds",
 		"When the node's certificate or its CA expires; 0 without TLS.", float64(expiry))
@@ -194,7 +205,7 @@ func (c stateCollector) collectMoveHistory(w sampleWriter) {
 		if state == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED && move.EndedUnixMs >= lastCompleted.GetEndedUnixMs() {
 			lastCompleted = move
 		} else if state == bulkmoverpb.MoveState_MOVE_STATE_ABORTED &&
-			move.Progress.AbortReason != control.CancelReason {
+			!balancer.IsCancelled(move) {
 			lastFailureUnixMs = max(lastFailureUnixMs, move.EndedUnixMs)
 		}
 	}

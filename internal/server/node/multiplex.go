@@ -124,3 +124,21 @@ func acquireSlot(ctx context.Context, slots *readlimit.Limiter, name string) (re
 	}
 	return slots.Acquire(ctx, name, start.confirmedAt)
 }
+
+// acquireReadSlot waits until a read of the range name may use a core. That of a busy partition can have a low priority.
+func (n *node) acquireReadSlot(ctx context.Context, name string) (readlimit.Slot, error) {
+	slot, err := acquireSlot(ctx, n.readSlots, name)
+	if err == nil && n.shares.HasLowPriority(name) {
+		slot.YieldProcessorIfDue()
+	}
+	return slot, err
+}
+
+// yieldIfLowPriority makes a write to the range name wait for its turn among the reads, if its priority is low.
+func (n *node) yieldIfLowPriority(ctx context.Context, name string) {
+	if n.shares.HasLowPriority(name) {
+		if slot, err := n.acquireReadSlot(ctx, name); err == nil {
+			slot.Release()
+		}
+	}
+}

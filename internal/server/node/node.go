@@ -5,9 +5,7 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/sharedport"
@@ -82,13 +80,20 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if config.IsSpare {
+		if config, err = waitForGroup(ctx, config, credentials); errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 	for {
 		err := runWithShutdownTimeout(ctx, func(beginShutdown context.CancelCauseFunc) error {
 			return runOnce(ctx, config, credentials, beginShutdown)
 		})
 		switch {
 		case errors.Is(err, replica.ErrRemoved):
-			config.Logger.Info("this node was removed from its group; its data directory can be deleted, " +
+			config.Logger.Warn("this node was removed from its group, by an operator or for a spare; its data directory can be deleted, " +
 				"unless the group was restored from older disks: 'bulkmover node export' then saves the writes that those lack")
 			return nil
 		case !errors.Is(err, replica.ErrReopen):
@@ -102,16 +107,12 @@ func Run(ctx context.Context, config Config) error {
 func runOnce(
 	ctx context.Context, config Config, credentials *security.Credentials, beginShutdown context.CancelCauseFunc,
 ) (err error) {
-	listener, err := config.openListener(ctx, config.ListenAddress)
+	listener, httpListener, err := config.openListeners(ctx)
 	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
+		return err
 	}
 	defer listener.Close()
-	var httpListener net.Listener
-	if config.HTTPListenAddress != "" {
-		if httpListener, err = config.openListener(ctx, config.HTTPListenAddress); err != nil {
-			return fmt.Errorf("--http-listen: %w", err)
-		}
+	if httpListener != nil {
 		defer httpListener.Close()
 	}
 	fs := config.FS
@@ -177,6 +178,7 @@ func runOnce(
 		StoreCount:      resourceBudget.StoreCount,
 		CompactionCount: resourceBudget.CompactionCount,
 		CompactionPacer: n.budget.NewCompactionPacer(),
+		HasLowPriority:  n.shares.HasLowPriority,
 	})
 	defer n.engine.Close()
 	n.viewSlots = readlimit.New(resourceBudget.ReadCount-1, func() int { return 0 }) // The limiter adds a spare.
@@ -188,6 +190,7 @@ func runOnce(
 	defer marker.Close()
 	replicaConfig := replica.Config{
 		NodeID: config.ID, Group: config.Group, Address: config.getAddress(), Seeds: config.Peers,
+		Zone: config.Zone, IsAnnounced: config.IsSpare,
 		FS: fs, Directory: config.DataDirectory, Engine: n.engine, Staging: n.staging, Bulk: n.bulk, Pool: n.pool,
 		Budget: n.budget, Logger: n.logger, ActiveVersion: activeVersion,
 		Resources:       resourceBudget,
@@ -221,7 +224,7 @@ func runOnce(
 		n.control = control.New(control.Config{
 			ClusterID: config.ClusterID, Store: controlStore{n.replica}, Pool: n.pool, Logger: n.logger,
 			MaxOutgoingMoves: config.MaxMovesPerGroup, MaxIncomingMoves: config.MaxMovesPerGroup,
-			MaxRunningMoves: config.MaxMoves,
+			MaxRunningMoves: config.MaxMoves, Replacement: config.Replacement,
 		})
 	}
 	return n.serve(ctx, transportConfig, config.WrapListener(listener), httpListener)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // GetOutgoingMove adds is_in_recovery. It reads that first, because the end of a recovery can revert the move's commit.
@@ -15,6 +16,7 @@ func (s peerServer) GetOutgoingMove(
 	response, err := s.Server.GetOutgoingMove(ctx, request)
 	if err == nil {
 		response.IsInRecovery = isInRecovery
+		s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { response.IsAbortLate = current.IsAbortLate(request.MoveId) })
 	}
 	return response, err
 }

@@ -41,6 +41,15 @@ func readPacingHints(config *Config) (hints pacing.Hints) {
 	return hints
 }
 
+// measureClientRoundTrip tells the budget how far away the clients are, until ctx ends.
+func (n *node) measureClientRoundTrip(ctx context.Context) {
+	for notify.Sleep(ctx, time.Second) == nil {
+		if roundTrip, isMeasured := n.connections.MeasureClientRoundTrip(); isMeasured {
+			n.budget.SetClientRoundTrip(roundTrip)
+		}
+	}
+}
+
 // storePacingHints keeps pacingHintsFile current until ctx ends.
 func (n *node) storePacingHints(ctx context.Context) {
 	isNear := func(x, y float64) bool { return max(x, y) < pacingHintsFactor*min(x, y) }

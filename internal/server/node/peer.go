@@ -40,7 +40,7 @@ func (s peerServer) RemoveMember(
 	if request.NodeId == s.config.ID && s.replica.GetLeadership().IsLeader {
 		s.warmSuccessor(ctx, 0, shutdownWarmingTimeout)
 	}
-	return &bulkmoverpb.Empty{}, s.replica.RemoveMember(ctx, request.NodeId, request.SequenceNumber)
+	return &bulkmoverpb.Empty{}, s.replica.RemoveMember(ctx, request)
 }
 
 func (s peerServer) GetGroupStatus(
@@ -48,8 +48,15 @@ func (s peerServer) GetGroupStatus(
 ) (*bulkmoverpb.GroupStatus, error) {
 	if relayed := request.RelayedGroup; relayed != nil {
 		leader := clustergrpc.NewPeerClient(s.pool.NewGroupCaller(relayed.ListAddresses()))
-		return leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{Progress: request.Progress, OmitsRegistryGroups: true})
+		return leader.GetGroupStatus(ctx, &clusterpb.GetGroupStatusRequest{
+			Progress: request.Progress, OmitsRegistryGroups: true, ControlRebuildId: request.ControlRebuildId,
+		})
 	}
+	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		if request.ControlRebuildId < current.GetControlRebuildID() {
+			request.Control, request.Progress = nil, nil // The answer tells the caller that a rebuild has replaced it.
+		}
+	})
 	if addresses := request.Control.NewRoute().Addresses; len(addresses) > 0 {
 		s.router.controlAddresses.Store(&addresses)
 		s.router.isPolled.Store(true)
@@ -67,6 +74,7 @@ func (s peerServer) GetGroupStatus(
 	status.Inventory.MaxStoreCount = uint64(s.resources.StoreCount)
 	partitions := s.listOwnedPartitions()
 	status.PartitionCount, status.LogicalBytes = uint64(len(partitions)), s.sumLogicalBytes(partitions)
+	status.ReplicaBytes = s.sumStoredBytes()
 	for _, name := range sortByRequestRate(loads) {
 		store := partition.GetUsable(s.replica.GetMoves().GetCopy(partitions[name].StoreID))
 		if store != nil && len(status.HotPartitions) < maxHotPartitions {

@@ -40,6 +40,7 @@ type router struct {
 	// proxy has the node role. It only repeats a method that transport has permitted to the caller.
 	proxy     *client.Client
 	forwarded forwardedCalls
+	responses responsePredictor
 }
 
 func newRouter(config Config, dial transport.DialFunc) (*router, error) {
@@ -120,13 +121,13 @@ func (r *router) forward(ctx context.Context, method string, request any) (proto
 		return nil, bulkmoverpb.NewUnavailable("node %d is stopping, and has not forwarded the call", r.nodeID)
 	}
 	defer r.forwarded.inProgress.Done()
-	return forwardWithinLimits(ctx, method, request, func(ctx context.Context, response proto.Message) error {
-		return r.proxy.Invoke(ctx, method, request, response)
+	return r.forwardWithinLimits(ctx, method, request, func(ctx context.Context, response proto.Message) error {
+		return r.proxy.Invoke(ctx, method, request, response, listCallOptions(ctx)...)
 	})
 }
 
 // forwardWithinLimits returns the response that send fills, and reserves the memory of both messages.
-func forwardWithinLimits(
+func (r *router) forwardWithinLimits(
 	ctx context.Context, method string, request any, send func(ctx context.Context, response proto.Message) error,
 ) (proto.Message, error) {
 	partition, _ := bulkmoverpb.ValidateRequest(request) // checkRequest has returned the error.
@@ -142,10 +143,7 @@ func forwardWithinLimits(
 	}
 	switch response.(type) {
 	case *bulkmoverpb.GetResponse, *bulkmoverpb.MultiGetResponse, *bulkmoverpb.ScanResponse:
-		if err := readWithReservation(ctx, invoke, transport.ReserveResponse); err != nil {
-			return nil, err
-		}
-		return response, transport.ReserveResponse(ctx, proto.Size(response))
+		return response, r.responses.readResponse(ctx, method, partition, response, invoke, transport.ReserveResponse)
 	}
 	return response, invoke(ctx)
 }

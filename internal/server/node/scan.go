@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
+	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 )
 
@@ -21,6 +21,8 @@ const (
 	recordOverheadBytes = 32
 	// A page that has reached smallPageBytes is likely to fill.
 	smallPageBytes = 128 << 10
+	// A longer page is built in a pooled buffer.
+	maxUnpooledPageBytes = 16 << 10
 	// After each tombstoneStepCount consecutive deleted keys, a scan checks whether it needs to go on.
 	tombstoneStepCount = 1024
 	// A scan lets waiting reads run after each scanStepCount keys, which take about a millisecond.
@@ -46,24 +48,30 @@ func getScanBounds(request *bulkmoverpb.ScanRequest) (start, end []byte) {
 	return start, end
 }
 
-// readPage is visitPage for a snapshot. A page without a limit is likely to be part of an export, so it is a bulk scan, and
-// its records are in wire format, among the unknown fields of response.
+// readPage is visitPage for a unary call. Its records are in wire format, among the unknown fields of response. isBulk
+// selects a bulk scan, which fills no cache.
 func readPage(
 	ctx context.Context, view *partition.View, request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse,
-	yield func(),
+	yield func(), isBulk bool,
 ) (byteCount int, err error) {
-	if request.Limit > 0 {
-		return visitPage(ctx, view, request, response, yield, newRecordAppender(response))
+	scanned := scannedView(view)
+	if isBulk {
+		scanned = bulkView{view, ctx, yield}
 	}
 	var encoded []byte
-	byteCount, err = visitPage(ctx, bulkView{view, ctx, yield}, request, response, yield, func(key, value []byte) {
-		if len(encoded) >= smallPageBytes && cap(encoded) < maxPageBytes {
-			encoded = slices.Grow(encoded, maxPageBytes-len(encoded))
+	byteCount, err = visitPage(ctx, scanned, request, response, yield, func(key, value []byte) {
+		if len(encoded) >= maxUnpooledPageBytes && cap(encoded) < maxPageBytes {
+			encoded = append(transport.BorrowBuffer(ctx, maxPageBytes), encoded...)
 		}
 		encoded = multiplex.AppendScanRecord(encoded, key, value)
 	})
 	response.ProtoReflect().SetUnknown(encoded)
 	return byteCount, err
+}
+
+// isScanToEnd reports whether request is likely to be part of a scan of a whole partition.
+func isScanToEnd(request *bulkmoverpb.ScanRequest) bool {
+	return request.Limit == 0 && len(request.Prefix) == 0 && len(request.EndKey) == 0
 }
 
 // scannedView is the part of a partition.View that a page needs.
@@ -86,11 +94,6 @@ func (v bulkView) ScanGated(start, end []byte, admit func(key []byte) bool, visi
 func (v bulkView) Wait(ctx context.Context, _ int) error {
 	v.yield()
 	return status.FromContextError(ctx.Err()).Err()
-}
-
-func newRecordAppender(response *bulkmoverpb.ScanResponse) func(key, value []byte) {
-	var allocator recordAllocator
-	return func(key, value []byte) { response.Records = append(response.Records, allocator.copyRecord(key, value)) }
 }
 
 // visitPage fills the other fields of response, and returns the size of the records that it gives to addRecord.
@@ -150,30 +153,4 @@ func visitPage(
 		return true
 	})
 	return byteCount, cmp.Or(err, stopError)
-}
-
-// recordAllocator allocates the records of one page in runs, because two allocations for each record cost as much as
-// reading it. A run is as long as all earlier ones together, within these limits.
-type recordAllocator struct {
-	usedCount   int
-	freeRecords []bulkmoverpb.Record
-	freeBytes   []byte
-}
-
-const minRunRecords, maxRunRecords, maxRunBytes = 4, 32, 4 << 10
-
-func (a *recordAllocator) copyRecord(key, value []byte) *bulkmoverpb.Record {
-	runCount, recordBytes := min(max(a.usedCount, minRunRecords), maxRunRecords), len(key)+len(value)
-	if len(a.freeRecords) == 0 {
-		a.freeRecords = make([]bulkmoverpb.Record, runCount)
-	}
-	if len(a.freeBytes) < recordBytes {
-		a.freeBytes = make([]byte, max(recordBytes, min(runCount*recordBytes, maxRunBytes)))
-	}
-	record := &a.freeRecords[0]
-	record.Key, record.Value = a.freeBytes[:len(key):len(key)], a.freeBytes[len(key):recordBytes:recordBytes]
-	copy(record.Key, key)
-	copy(record.Value, value)
-	a.usedCount, a.freeRecords, a.freeBytes = a.usedCount+1, a.freeRecords[1:], a.freeBytes[recordBytes:]
-	return record
 }

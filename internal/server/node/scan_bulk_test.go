@@ -47,7 +47,7 @@ func TestBulkPagesEqualOrdinaryOnes(t *testing.T) {
 			expected, bulk, actual := &bulkmoverpb.ScanResponse{}, &bulkmoverpb.ScanResponse{}, &bulkmoverpb.ScanResponse{}
 			_, err := visitPage(t.Context(), view, request, expected, func() {}, newRecordAppender(expected))
 			requireSuccess(err)
-			_, err = readPage(t.Context(), view, request, bulk, func() {})
+			_, err = readPage(t.Context(), view, request, bulk, func() {}, request.Limit == 0)
 			requireSuccess(err)
 			encoded, err := proto.Marshal(bulk)
 			requireSuccess(err)

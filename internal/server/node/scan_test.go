@@ -87,8 +87,14 @@ func TestScanPassesOnlyTheDeletedKeysThatItMust(t *testing.T) {
 		t.Errorf("the full page has next key %q; expected a deleted key", nextKey)
 	}
 	requirePage(t.Context(), &bulkmoverpb.ScanRequest{StartKey: nextKey, Limit: 1}, "c")
-	_, err := readPage(cancelled, view, &bulkmoverpb.ScanRequest{}, &bulkmoverpb.ScanResponse{}, func() {})
+	_, err := readPage(cancelled, view, &bulkmoverpb.ScanRequest{}, &bulkmoverpb.ScanResponse{}, func() {}, true)
 	if status.Code(err) != codes.Canceled {
 		t.Errorf("the cancelled scan of all keys gave %v; expected code Canceled", err)
+	}
+}
+
+func newRecordAppender(response *bulkmoverpb.ScanResponse) func(key, value []byte) {
+	return func(key, value []byte) {
+		response.Records = append(response.Records, &bulkmoverpb.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 	}
 }

@@ -40,6 +40,7 @@ func (n *node) registerPeerServices(server *grpc.Server, recorder *tokenHoldingR
 		peerServer{grpcpeer.Server{PeerService: n.replica.GetMoves().GetPeerService()}, n})
 	if n.control != nil {
 		clustergrpc.RegisterProgressRecorderServer(server, recorder)
+		clustergrpc.RegisterSpareRegistryServer(server, control.SpareServer{Service: n.control})
 	}
 	n.replica.RegisterRaftReceiver(server)
 }
@@ -81,7 +82,7 @@ func (n *node) serve(
 	serverForClients, serverForPeers :=
 		n.newClientServer(transportConfig, healthServer, recorder), n.newPeerServer(transportConfig, recorder)
 	clientListener, peerListener, bulkListener := sharedport.SplitListener(n.connections.WrapListener(listener))
-	httpServer := n.newHTTPServer()
+	httpServer := newHTTPServer(n.newHTTPHandler())
 	running, stop := context.WithCancel(notify.WithActivity(context.WithoutCancel(shutdown), n.replica.GetActivity()))
 	defer stop()
 	workers, ctx := errgroup.WithContext(running)
@@ -99,12 +100,16 @@ func (n *node) serve(
 	background.Go(func() { n.bulk.Serve(bulkListener) })
 	background.Go(func() { n.budget.Run(ctx) })
 	background.Go(func() { n.storePacingHints(ctx) })
+	background.Go(func() { n.measureClientRoundTrip(ctx) })
 	background.Go(func() { n.load.run(ctx, n.shares) })
 	background.Go(func() { n.observeFollowerReads(ctx) })
 	background.Go(func() { n.storeActiveVersion(ctx) })
 	background.Go(func() { n.runSnapshotLimits(ctx) })
 	background.Go(func() { n.warnOfChangedAddress(ctx) })
-	background.Go(func() { tuneHeap(ctx, n.resources) })
+	background.Go(func() { n.warnOfReplacement(ctx) })
+	background.Go(func() {
+		tuneHeap(ctx, n.resources, n.budget, func() bool { return n.replica.GetLeadership().IsLeader })
+	})
 	background.Go(func() { n.enforceMemoryLimit(ctx) })
 	background.Go(func() { n.tuneCache(ctx) })
 	background.Go(func() { tuneCores(ctx) })
@@ -130,7 +135,7 @@ func (n *node) serve(
 	case <-shutdown.Done():
 		isShutdown = true
 		healthServer.Shutdown()
-		n.replica.BeginShutdown()
+		n.replica.BeginShutdown(ctx)
 		n.handOverLeadership(ctx)
 	}
 	n.router.forwarded.drainCalls()

@@ -67,7 +67,7 @@ func (s kvServer) ScanSnapshot(ctx context.Context, request *bulkmoverpb.ScanSna
 	response, name, startedAt, work := &bulkmoverpb.ScanResponse{}, request.Scan.Partition, time.Now(), requestWork{}
 	err := s.readSnapshot(ctx, name, request.SnapshotToken, func(snapshot *partition.Snapshot) (err error) {
 		work, err = s.readWithinLimits(ctx, name, snapshot.NewView, func(view *partition.View, yield func()) (int, error) {
-			return readPage(ctx, view, request.Scan, response, yield)
+			return readPage(ctx, view, request.Scan, response, yield, request.Scan.Limit == 0)
 		})
 		return err
 	})

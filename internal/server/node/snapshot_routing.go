@@ -51,7 +51,7 @@ func (r *snapshotRouter) routeSnapshotCall(
 		return nil, bulkmoverpb.NewUnavailable("node %d has the address of node %d, which holds the snapshot",
 			r.config.ID, token.NodeID)
 	}
-	return forwardWithinLimits(ctx, info.FullMethod, request, func(ctx context.Context, response proto.Message) error {
+	return r.router.forwardWithinLimits(ctx, info.FullMethod, request, func(ctx context.Context, response proto.Message) error {
 		address, err := r.resolveAddress(ctx, name, token.NodeID)
 		if err != nil {
 			return err

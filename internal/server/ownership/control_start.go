@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -42,23 +43,29 @@ func (o Origins) FindForeignOperation(reported *messagepb.OperationOrigin) uint6
 	return reported.GetOperationId()
 }
 
-// ControlStart is the control group since its formation, or since its latest start from disks that can be old. An
-// election does not change it.
+// ControlStart is the control group since its formation, its rebuild, or its latest start from disks that can be old.
+// An election does not change it.
 type ControlStart struct {
-	Incarnation, UnprovenStartID uint64
-	ClusterVersion               uint32
-	Origins                      Origins
+	// UnprovenStartID is not 0 after a rebuild. RebuildID is ControlRebuild.id, or 0.
+	Incarnation, UnprovenStartID, RebuildID uint64
+	ClusterVersion                          uint32
+	Origins                                 Origins
 }
 
-// getID is never 0.
-func (s ControlStart) getID() uint64 { return max(s.Incarnation+s.UnprovenStartID, 1) }
+// GetID is never 0.
+func (s ControlStart) GetID() uint64 { return max(s.Incarnation+s.UnprovenStartID+s.RebuildID, 1) }
+
+// IsReplaced reports whether the group of inventory has adopted a later rebuild, and so never obeys this control group again.
+func (s ControlStart) IsReplaced(inventory *messagepb.GroupInventory) bool {
+	return inventory.GetControlRebuildId() > s.RebuildID
+}
 
 // ExtendOrigins returns the Origins that must be stored with the allocation of operationID, or nil if they stay the same.
 func (s ControlStart) ExtendOrigins(operationID uint64) Origins {
-	if startID, _ := s.Origins.getStartID(operationID); startID == s.getID() || s.ClusterVersion < clusterpb.ClusterVersion5 {
+	if startID, _ := s.Origins.getStartID(operationID); startID == s.GetID() || s.ClusterVersion < clusterpb.ClusterVersion5 {
 		return nil
 	}
-	extended := slices.Concat(s.Origins, Origins{{OperationId: operationID, StartId: s.getID()}})
+	extended := slices.Concat(s.Origins, Origins{{OperationId: operationID, StartId: s.GetID()}})
 	if len(extended) > maxOriginCount {
 		extended = slices.Replace(extended, 0, 2, &messagepb.OperationOrigin{OperationId: extended[0].OperationId})
 	}
@@ -70,11 +77,11 @@ func (s ControlStart) ExtendOrigins(operationID uint64) Origins {
 func (s ControlStart) NewAdoption(status *messagepb.GroupStatus) *clusterpb.Command {
 	adoptedID := status.Inventory.GetControlStartId()
 	if status.Inventory == nil || max(s.ClusterVersion, status.GetActiveVersion()) < clusterpb.ClusterVersion5 ||
-		adoptedID == s.getID() || adoptedID == 0 && s.UnprovenStartID == 0 {
+		adoptedID == s.GetID() || adoptedID == 0 && s.UnprovenStartID == 0 {
 		return nil
 	}
 	return &clusterpb.Command{Kind: &clusterpb.Command_AdoptControlStart{
-		AdoptControlStart: &clusterpb.AdoptControlStart{StartId: s.getID(), PreviousStartId: adoptedID},
+		AdoptControlStart: &clusterpb.AdoptControlStart{StartId: s.GetID(), PreviousStartId: adoptedID, RebuildId: s.RebuildID},
 	}}
 }
 
@@ -84,10 +91,16 @@ func (s ControlStart) AuthorizeCommand(record *clusterpb.GroupRecord, command *c
 	if !HasReported(record, s.UnprovenStartID) {
 		return messagepb.NewUnavailable("group %d has not confirmed the control group's records", record.Id)
 	}
+	// The destination of a move from before cluster version 5 can still refuse the field.
+	if spec := cmp.Or(command.GetPutMove(), command.GetAbortMove().GetSpec()); spec != nil {
+		if startID, _ := s.Origins.getStartID(spec.Id); startID == 0 {
+			spec.CreationId = 0
+		}
+	}
 	if s.ClusterVersion < clusterpb.ClusterVersion5 {
 		return nil
 	}
-	command.ControlStartId = s.getID()
+	command.ControlStartId = s.GetID()
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_CreatePartition:
 		kind.CreatePartition.OriginStartId, _ = s.Origins.getStartID(kind.CreatePartition.Id)
@@ -95,6 +108,8 @@ func (s ControlStart) AuthorizeCommand(record *clusterpb.GroupRecord, command *c
 		kind.DropPartition.OriginStartId, _ = s.Origins.getStartID(kind.DropPartition.Id)
 	case *clusterpb.Command_SplitPartition:
 		kind.SplitPartition.OriginStartId, _ = s.Origins.getStartID(kind.SplitPartition.Id)
+	case *clusterpb.Command_MergePartitions:
+		kind.MergePartitions.OriginStartId, _ = s.Origins.getStartID(kind.MergePartitions.Id)
 	case *clusterpb.Command_BeginIncoming:
 		kind.BeginIncoming.OriginStartId, _ = s.Origins.getStartID(kind.BeginIncoming.MoveId)
 	case *clusterpb.Command_PutMove:

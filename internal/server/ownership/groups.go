@@ -13,7 +13,7 @@ import (
 
 // A catalog is authoritative while its log is proven current. A catalog in a forced recovery yields to confirmed records;
 // see recovery.go. Old records cannot say who owns a key, and no records can if a rollback went unnoticed. The groups are
-// then compared with each other. See journal/bug-two-owners-after-control-and-data-restore.md.
+// then compared with each other. See journal/bugs/ownership.md#two-owners-after-control-and-data-restore.
 
 func (d *decision) reconcileGroups() Actions {
 	survey := d.readSurvey(0)
@@ -38,6 +38,8 @@ func (d *decision) reconcileGroups() Actions {
 		d.recoverFromGroups(waitingIDs)
 	case (len(d.groupIDs) > 1 || len(waitingIDs) == 0) && slices.ContainsFunc(groupByOverlap(survey.listClaims()), hasConflict):
 		return d.resolveConflicts()
+	case d.IsRebuilding && len(waitingIDs) == 0 && len(d.groupIDs) >= len(d.Groups.ListGroupIDs()):
+		return d.rebuildRecords()
 	}
 	return Actions{}
 }
@@ -62,7 +64,7 @@ func (d *decision) listStableClaims() []Claim {
 // isUndecided reports whether the group of claim, which is in the second survey, has not served it since a restore.
 func (d *decision) isUndecided(claim Claim) bool {
 	inventory := d.readSurvey(1)[claim.GroupID]
-	return inventory.History.RestoreCount < d.Groups.GetGroup(claim.GroupID).History.RestoreCount ||
+	return inventory.IsRecovering || inventory.History.RestoreCount < d.Groups.GetGroup(claim.GroupID).History.RestoreCount ||
 		slices.Contains(inventory.SuspendedNames, claim.Name)
 }
 
@@ -93,8 +95,8 @@ func (d *decision) resolveConflicts() Actions {
 const (
 	// rankDeclaredLost is that of a group whose writes the operator has given up.
 	rankDeclaredLost = iota
-	// rankRestored is that of a copy that has not served since its restore, in a group that had confirmed the records.
-	// A serving copy is then newer.
+	// rankRestored is that of a copy that has not served since its restore, in a group that had confirmed the records, or
+	// during a rebuild. A serving copy is then newer.
 	rankRestored
 	rankServing
 )
@@ -103,7 +105,7 @@ func (d *decision) getRank(claim Claim) int {
 	switch record := d.Groups.GetGroup(claim.GroupID).Record; {
 	case record.IsDeclaredLost:
 		return rankDeclaredLost
-	case d.isUndecided(claim) && record.ReportedStartId >= d.Groups.GetUnprovenStartID():
+	case d.isUndecided(claim) && (d.IsRebuilding || record.ReportedStartId >= d.Groups.GetUnprovenStartID()):
 		return rankRestored
 	}
 	return rankServing

@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 )
 
@@ -69,6 +70,11 @@ type Inventory struct {
 	OutgoingMoveIDs []uint64
 	// Claims is in order of name.
 	Claims []Claim
+	// IsRecovering is whether the group knows of a forced recovery that it has not completed.
+	IsRecovering   bool
+	ControlStartID uint64
+	// Catalog is nil unless the status has one, which a survey requests only during a rebuild.
+	Catalog *catalog.Catalog
 }
 
 // NewInventory takes a status that has been requested with the list of owned partitions.
@@ -77,7 +83,11 @@ func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 		History: History{status.Incarnation, status.RestoreCount}, IsChecked: isChecked, ClusterVersion: status.ClusterVersion,
 		HighestOperationID: status.Inventory.GetHighestOperationId(), SuspendedNames: status.Inventory.GetSuspendedPartitions(),
 		IncomingMoveIDs: status.Inventory.GetIncomingMoveIds(), OutgoingMoveIDs: status.Inventory.GetOutgoingMoveIds(),
-		IncomingBounds: status.Inventory.GetIncomingBounds(),
+		IncomingBounds: status.Inventory.GetIncomingBounds(), IsRecovering: status.AcceptedRestoreCount != 0,
+		ControlStartID: status.Inventory.GetControlStartId(),
+	}
+	if encoded := status.Inventory.GetEncodedCatalog(); len(encoded) > 0 {
+		inventory.Catalog, _ = catalog.Decode(encoded) // A rebuild waits for a group without one.
 	}
 	for name, owned := range status.Inventory.GetOwnedPartitions() {
 		inventory.Claims = append(inventory.Claims, Claim{
@@ -97,10 +107,15 @@ func (i *Inventory) hasClaim(claim Claim) bool {
 	return isFound && i.Claims[index].equals(claim)
 }
 
+// describeIncoming returns the keys and the move of the incoming copy with name.
+func (i *Inventory) describeIncoming(name string) Claim {
+	return Claim{Partition: messagepb.GetPartitionName(name), Bounds: toKeyRange(i.IncomingBounds[name]), OperationID: i.IncomingMoveIDs[name]}
+}
+
 // listIncomingNames returns, in order, the names of the incoming copies that have a key of claim.
 func (i *Inventory) listIncomingNames(claim Claim) (names []string) {
 	for name := range i.IncomingMoveIDs {
-		if claim.overlaps(Claim{Partition: messagepb.GetPartitionName(name), Bounds: toKeyRange(i.IncomingBounds[name])}) {
+		if claim.overlaps(i.describeIncoming(name)) {
 			names = append(names, name)
 		}
 	}

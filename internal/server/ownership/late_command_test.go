@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // See journal/late-activation.md.
@@ -38,9 +39,10 @@ func TestActivationOfARestoredSourceIsRefusedUnderOldRecords(t *testing.T) {
 	s.expectOnlyGroup1Serves(late)
 }
 
+// From cluster version 5 on, a recovery under old records aborts the move, so it is not prepared again.
 func TestActivationIsRefusedAfterRestoredGroupsHavePreparedTheMoveAgain(t *testing.T) {
 	t.Parallel()
-	s := newScript(t)
+	s := newScriptAtVersion4(t)
 	s.applyCommand(1, newCreateCommand("p", 1))
 	s.applyCommand(1, NewPutMoveCommand(&clusterpb.MoveSpec{Id: 2, Partition: "p", Destination: &clusterpb.GroupAddress{Id: 2}}))
 	sourceBackup, destinationBackup := s.groups[1].clone(), s.groups[2].clone()
@@ -55,6 +57,33 @@ func TestActivationIsRefusedAfterRestoredGroupsHavePreparedTheMoveAgain(t *testi
 		t.Fatalf("the destination has prepared attempt %d; expected at least that of {%v}", attempt, late.command)
 	}
 	s.expectOnlyGroup1Serves(late)
+}
+
+// A later restore of the destination could bring back the activation of a move that had continued.
+func TestRecoveryUnderOldRecordsAbortsAMoveThatItsDestinationLacks(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.applyCommand(1, newCreateCommand("p", 1))
+	s.applyCommand(1, NewPutMoveCommand(&clusterpb.MoveSpec{Id: 2, Partition: "p", Destination: &clusterpb.GroupAddress{Id: 2}}))
+	s.restoreGroup(1, s.groups[1].clone())
+	if move := s.groups[1].catalog.GetMove(2); move.Decision != catalog.Aborted || s.groups[1].getServedStore("p") == 0 {
+		t.Errorf("the source has {%v}, and groups %v serve; expected an abort and group 1", move, s.listServingGroups("p"))
+	}
+}
+
+func TestRecoveryUnderOldRecordsRevokesASupersededCopy(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.applyCommand(1, newCreateCommand("p", 1))
+	s.commitMove(2, 1, 2)
+	backup, late := s.groups[2].clone(), s.newActivation(2)
+	s.applyCommand(2, late.command)
+	s.commitMove(3, 2, 3)
+	s.stepMover(s.groups[2], 3)
+	s.restoreGroup(2, backup)
+	if err := s.deliverMessage(late); !isRejected(err) || !slices.Equal(s.listServingGroups("p"), []uint64{3}) {
+		t.Errorf("the activation has returned %v, and groups %v serve; expected a refusal and group 3", err, s.listServingGroups("p"))
+	}
 }
 
 func newScriptAtVersion4(t *testing.T) script {

@@ -86,10 +86,14 @@ func (r *Records) isLatestOperation(move *messagepb.Move) bool {
 // NewMoveSpec returns the request that the source of the move of record must hold.
 func (r *Records) NewMoveSpec(record *clusterpb.MoveRecord) *clusterpb.MoveSpec {
 	move := record.Move
-	return &clusterpb.MoveSpec{
+	spec := &clusterpb.MoveSpec{
 		Id: move.Id, Partition: move.Partition, Destination: r.getAddress(move.DestinationGroup),
 		Options: move.Options, Revision: record.Revision, ReversesMoveId: move.ReversesMoveId,
 	}
+	if creationID := GetCreationID(r.Entries[move.Partition]); creationID < move.Id {
+		spec.CreationId = creationID
+	}
+	return spec
 }
 
 // NewPutMoveCommand returns the command that starts or updates a move at its source.

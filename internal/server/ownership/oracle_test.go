@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -134,6 +136,9 @@ func (s *simulation) findUnconvergedState() string {
 	if len(s.lateMessages) > 0 {
 		return "a message is in flight"
 	}
+	if s.rebuildsControl && (c.isReplaced || !c.AreConfirmed()) {
+		return "the records are not confirmed"
+	}
 	for _, g := range s.groups[1:] {
 		if known := c.groups[g.id]; g.isRecovering() || known.IsRecovering || !known.IsAnswering || len(g.catalog.GetInventory().SuspendedPartitions) > 0 {
 			return fmt.Sprintf("group %d has not completed its recovery", g.id)
@@ -146,15 +151,19 @@ func (s *simulation) findUnconvergedState() string {
 		case len(ids) > 1:
 			return fmt.Sprintf("groups %v serve partition %q", ids, name)
 		case c.IsOld, s.hasReusedID:
-		case c.OpenMoveIDs[name] != 0 || c.Entries[name].GetState() != clusterpb.DirectoryEntry_STATE_ACTIVE:
+		case c.OpenMoveIDs[name] != 0 || c.Entries[name].GetMergeId() != 0 || c.Entries[name].GetState() != clusterpb.DirectoryEntry_STATE_ACTIVE:
 			return fmt.Sprintf("an operation on partition %q has not ended", name)
 		case s.hasUnnoticedFault:
 		case len(ids) == 1 && ids[0] != entry.GetGroup():
 			return fmt.Sprintf("group %d serves partition %q, whose entry is {%v}", ids[0], name, entry)
 		case len(ids) == 1 && s.groups[ids[0]].listServingRanges(name)[0] != entry.Name:
 			return fmt.Sprintf("group %d serves key %q in another range than {%v}", ids[0], name, entry)
+		case len(ids) == 1 && s.hasMerges && !proto.Equal(s.groups[ids[0]].servedBounds[entry.Name], entry.Bounds):
+			return fmt.Sprintf("group %d serves %s as the range {%v}", ids[0], s.groups[ids[0]].servedBounds[entry.Name].Format(), entry)
 		case len(ids) == 1 && s.groups[ids[0]].catalog.GetPartition(entry.Name).State != catalog.Serving:
 			return fmt.Sprintf("partition %q is frozen", name)
+		case s.rebuildsControl && s.latestWrites[s.givenUpAt[partition]] == keyWrites{} && (s.hasLostCopy(partition) || s.events[eventMissingRange] > 0):
+			// A rebuild has forgotten an unfinished drop or creation, so the entry is that of an earlier lineage.
 		case len(ids) == 0 && entry != nil && s.lostAt[s.givenUpAt[partition]] == 0 && s.events[eventControlRestore] == 0:
 			return fmt.Sprintf("no group serves partition %q, of which no fault has destroyed a copy", name)
 		}

@@ -22,7 +22,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
-// Actions is the next step of a round. It has record changes, or proposals, or one read, or one survey.
+// Actions is the next step of a round. It has record changes, or proposals, one read, one survey, or rebuilt records.
 type Actions struct {
 	// Entries, Moves and Groups replace the records with the same names and IDs.
 	Entries []*clusterpb.DirectoryEntry
@@ -34,6 +34,8 @@ type Actions struct {
 	Read *Read
 	// SurveyedGroupIDs requests a linearizable Inventory of each of these groups.
 	SurveyedGroupIDs []uint64
+	// Rebuilt ends a rebuild of the control group, and the round.
+	Rebuilt *RebuiltRecords
 }
 
 // HasChanges reports whether a changes a record.
@@ -41,7 +43,7 @@ func (a Actions) HasChanges() bool { return len(a.Entries)+len(a.Moves)+len(a.Gr
 
 // IsEmpty reports whether the round has ended.
 func (a Actions) IsEmpty() bool {
-	return !a.HasChanges() && a.Read == nil && len(a.Proposals)+len(a.SurveyedGroupIDs) == 0
+	return !a.HasChanges() && a.Read == nil && a.Rebuilt == nil && len(a.Proposals)+len(a.SurveyedGroupIDs) == 0
 }
 
 // Proposal is a command for one group's log. An ApplyDirectoryOwnership must be repeated until its effect names no store.
@@ -73,6 +75,8 @@ type Round struct {
 	move      *clusterpb.MoveRecord
 	groupIDs  []uint64
 	histories []History
+	// mergeCount is Records.MergeCount from before every survey. A survey from before a merge would show that merge as lost.
+	mergeCount uint64
 
 	reports  map[Read]*Report
 	surveys  []Survey
@@ -87,9 +91,11 @@ func NewMoveRound(records *Records, record *clusterpb.MoveRecord) *Round {
 }
 
 // NewGroupRound starts a round that compares the data groups with groupIDs. Confirmed records complete a forced
-// recovery in a round of that group alone, and old records in a round of all groups.
+// recovery in a round of that group alone, and old records in a round of all groups. So does a rebuild.
 func NewGroupRound(records *Records, groupIDs []uint64) *Round {
-	return &Round{groupIDs: groupIDs, histories: records.listHistories(groupIDs), outcomes: map[proposalKey]error{}}
+	return &Round{
+		groupIDs: groupIDs, histories: records.listHistories(groupIDs), mergeCount: records.MergeCount, outcomes: map[proposalKey]error{},
+	}
 }
 
 // RecordChanges notes that the record changes of actions are durable.
@@ -124,7 +130,7 @@ func Reconcile(records *Records, round *Round) (Actions, Findings) {
 	case !slices.Equal(records.listHistories(round.groupIDs), round.histories):
 	case round.move != nil:
 		actions = d.reconcileMove()
-	default:
+	case records.MergeCount == round.mergeCount:
 		actions = d.reconcileGroups()
 	}
 	if !d.request.IsEmpty() {

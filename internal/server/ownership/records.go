@@ -12,8 +12,15 @@ import (
 type Records struct {
 	// LastID is the highest ID of a creation, a drop or a move.
 	LastID uint64
+	// MergeCount rises with each merge that the present leader records.
+	MergeCount uint64
 	// IsOld is whether a group has applied an operation that the records lack.
-	IsOld   bool
+	IsOld bool
+	// IsRebuilding implies IsOld, and that there is no entry and no move. Only a rebuild uses Start.
+	IsRebuilding bool
+	Start        ControlStart
+	// Rebuild is the latest rebuild of the control group, or nil. It has a report once it has completed.
+	Rebuild *clusterpb.ControlRebuild
 	Entries map[string]*clusterpb.DirectoryEntry
 	Ranges  RangeIndex
 	Moves   map[uint64]*clusterpb.MoveRecord
@@ -125,9 +132,10 @@ func (r *Records) FindRevivedClaim(status *messagepb.GroupStatus) (revivedID uin
 
 // Garbage is an obsolete incoming copy.
 type Garbage struct {
-	// Discard may be proposed once a linearizable read has shown that each of Successors is served. A restore that the
-	// records do not know of yet can have destroyed those, and the copy is then the only one.
-	Discard    *clusterpb.Command
+	// Command discards or quarantines the copy. It may be proposed once a linearizable read has shown that each of Successors
+	// is served. A restore that the records do not know of yet can have destroyed those, and the copy is then the only one.
+	Command    *clusterpb.Command
+	moveID     uint64
 	Successors []*clusterpb.DirectoryEntry
 }
 
@@ -139,16 +147,20 @@ func (r *Records) ListGarbage(groupID uint64, inventory *messagepb.GroupInventor
 		if r.IsOld || !r.isCopyObsolete(groupID, name, moveID) || slices.Contains(inventory.SuspendedPartitions, name) {
 			continue
 		}
-		garbage := Garbage{Discard: NewDiscardCommand(name, moveID)}
+		garbage := Garbage{Command: NewDiscardCommand(name, moveID), moveID: moveID}
 		if entry := r.Entries[name]; entry != nil && entry.OperationId <= moveID {
 			// The copy can be from before any split of the range.
 			garbage.Successors = r.ListOverlappingRanges(messagepb.GetPartitionName(name), &messagepb.RangeBounds{StartKey: entry.Bounds.GetStartKey()})
+		} else if lowest := r.Entries[messagepb.GetPartitionName(name)]; lowest != nil && lowest.OperationId <= moveID {
+			// The range has been merged since.
+			garbage.Successors = r.ListOverlappingRanges(lowest.Name, nil)
+		}
+		if claim := (Claim{GroupID: groupID, Name: name, OperationID: moveID}); len(garbage.Successors) == 0 && r.isMissedByRebuild(claim) {
+			garbage.Command = newIncomingQuarantine(claim).Command
 		}
 		copies = append(copies, garbage)
 	}
-	slices.SortFunc(copies, func(a, b Garbage) int {
-		return cmp.Compare(a.Discard.GetDiscardIncoming().MoveId, b.Discard.GetDiscardIncoming().MoveId)
-	})
+	slices.SortFunc(copies, func(a, b Garbage) int { return cmp.Compare(a.moveID, b.moveID) })
 	return copies
 }
 

@@ -24,6 +24,7 @@ func (g Group) AwaitsDirectory(inventory *Inventory) bool {
 // recoverFromDirectory gives the group with groupID and inventory the claims that the confirmed records assign to it.
 func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 	command := d.newDirectoryOwnership(groupID)
+	command.SuspendedPartitions = append(command.SuspendedPartitions, d.listBlockedClaimNames(inventory)...)
 	isRecovering := inventory.History.RestoreCount < command.RestoreCount
 	isCovered := func(name string) bool {
 		return (isRecovering || slices.Contains(inventory.SuspendedNames, name)) && !slices.Contains(command.SuspendedPartitions, name)
@@ -78,7 +79,8 @@ func (d *decision) getMinStoreOperationID(entry *clusterpb.DirectoryEntry) uint6
 	case !d.Groups.GetGroup(entry.Group).Record.HasCheckedEntries:
 		return 0 // The directory of an earlier release can be wrong about the ID.
 	}
-	return cmp.Or(entry.ServedOperationId, entry.OperationId)
+	// A range that was merged can have been split off again, so any store of its partition counts.
+	return cmp.Or(entry.ServedOperationId, entry.PartitionCreationId, entry.OperationId)
 }
 
 func (d *decision) newDirectoryOwnership(groupID uint64) *clusterpb.ApplyDirectoryOwnership {
@@ -139,13 +141,19 @@ func (d *decision) recoverFromGroups(waitingIDs []uint64) {
 			}
 		}
 	}
+	for _, id := range waitingIDs {
+		revocations = append(revocations, second.listSupersededMoves(id)...)
+	}
 	// A group refuses a revocation if it has activated the move since the survey. The next round has that claim.
 	if d.proposeAll(quarantines...) != nil || !isStable || d.proposeAll(revocations...) != nil {
 		return
 	}
 	for _, id := range waitingIDs {
-		// This command covers no operation.
-		command := &clusterpb.ApplyDirectoryOwnership{RestoreCount: d.Groups.GetGroup(id).History.RestoreCount}
+		// This command covers no operation. A move that it continued could have completed already, in disks of its
+		// destination that a later restore brings back.
+		command := &clusterpb.ApplyDirectoryOwnership{
+			RestoreCount: d.Groups.GetGroup(id).History.RestoreCount, AbortsUndecidedMoves: first[id].ClusterVersion >= clusterpb.ClusterVersion5,
+		}
 		completions = append(completions, d.newOwnershipProposal(id, command))
 	}
 	d.findings.HasAppliedDirectory = d.proposeAll(completions...) == nil
@@ -156,6 +164,28 @@ func (s Survey) listRevocations(claim Claim) (revocations []Proposal) {
 	for _, groupID := range slices.Sorted(maps.Keys(s)) {
 		for _, name := range s[groupID].listIncomingNames(claim) {
 			revocations = append(revocations, newRevocation(groupID, name, s[groupID].IncomingMoveIDs[name]))
+		}
+	}
+	return revocations
+}
+
+// listSupersededMoves returns a revocation of each move into groupID whose keys a later operation has given to a group, or
+// is bringing to one. A restore has brought such a copy back, and its source can still deliver the commit.
+func (s Survey) listSupersededMoves(groupID uint64) (revocations []Proposal) {
+	destination := s[groupID]
+	if destination == nil {
+		return nil
+	}
+	operations := s.listClaims()
+	for _, inventory := range s {
+		for name := range inventory.IncomingMoveIDs {
+			operations = append(operations, inventory.describeIncoming(name))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(destination.IncomingMoveIDs)) {
+		incoming := destination.describeIncoming(name)
+		if slices.ContainsFunc(operations, func(other Claim) bool { return other.OperationID > incoming.OperationID && other.overlaps(incoming) }) {
+			revocations = append(revocations, newRevocation(groupID, name, incoming.OperationID))
 		}
 	}
 	return revocations

@@ -17,6 +17,8 @@ type controlDisks struct {
 	Records
 	groups  [groupCount + 1]Group
 	origins Origins
+	// rebuildID and incarnation are 0 for the first control group.
+	rebuildID, incarnation uint64
 	// isAbandoned means that an earlier backup has been restored since this one was made.
 	isAbandoned bool
 }
@@ -41,6 +43,8 @@ type simulatedControl struct {
 	comparison             *simulatedRound
 	claims                 ClaimIndex
 	isSourceRebuilt        map[uint64]bool
+	mergeOutcomes          map[uint64]mergeOutcome
+	isReplaced             bool
 }
 
 // simulatedRound is a Round whose requests are performed one in each step.
@@ -56,7 +60,9 @@ func (c *simulatedControl) ListGroupIDs() []uint64     { return groupIDs }
 func (c *simulatedControl) GetGroup(id uint64) Group   { return c.groups[id] }
 
 func (c *simulatedControl) getStart() ControlStart {
-	return ControlStart{Incarnation: 1, UnprovenStartID: c.startID, ClusterVersion: c.clusterVersion, Origins: c.origins}
+	return ControlStart{
+		Incarnation: 1 + c.incarnation, UnprovenStartID: c.startID, RebuildID: c.rebuildID, ClusterVersion: c.clusterVersion, Origins: c.origins,
+	}
 }
 
 // sendCommand is sendMessage for the control group.
@@ -69,7 +75,8 @@ func (s *simulation) sendCommand(sent message) error {
 
 func (c *simulatedControl) changeLeader() {
 	c.moveRounds, c.pollRounds, c.isSourceRebuilt = map[uint64]*simulatedRound{}, map[uint64]*simulatedRound{}, map[uint64]bool{}
-	c.comparison, c.claims, c.Groups = nil, ClaimIndex{}, c
+	c.mergeOutcomes = map[uint64]mergeOutcome{}
+	c.comparison, c.claims, c.Groups, c.Start, c.isReplaced = nil, ClaimIndex{}, c, c.getStart(), false
 	for _, id := range groupIDs {
 		c.groups[id].IsAnswering, c.groups[id].HasOutage = false, false
 	}
@@ -130,8 +137,15 @@ func (s *simulation) stepRound(round *simulatedRound) bool {
 			s.control.isSourceRebuilt[round.move.Move.Id] = *findings.IsSourceRebuilt
 		}
 		s.countActions(actions)
+		if actions.Rebuilt != nil {
+			s.storeRebuiltRecords(actions.Rebuilt)
+			return false
+		}
 		if actions.HasChanges() {
 			s.logStep("the control group stores %v %v %v", actions.Entries, actions.Moves, actions.Groups)
+			if len(actions.Entries) == 2 && s.events[eventMerge] > 0 {
+				s.events[eventLostMerge]++
+			}
 			s.control.storeChanges(actions)
 			round.RecordChanges(actions)
 			return true
@@ -152,7 +166,7 @@ func (s *simulation) stepRound(round *simulatedRound) bool {
 		requests.Proposals = requests.Proposals[1:]
 	default:
 		if g := s.groups[requests.SurveyedGroupIDs[0]]; g.hasLeader() && !s.isLost() {
-			round.survey[g.id] = NewInventory(g.getStatus(), true)
+			round.survey[g.id] = s.fetchInventory(g)
 		}
 		if requests.SurveyedGroupIDs = requests.SurveyedGroupIDs[1:]; len(requests.SurveyedGroupIDs) == 0 {
 			round.RecordSurvey(round.survey)
@@ -221,6 +235,9 @@ func (s *simulation) stepTracker(id uint64) {
 // stepPoll polls g, or advances the round of its forced recovery.
 func (s *simulation) stepPoll(g *simulatedGroup) {
 	c := &s.control
+	if s.hasMerges && g.hasLeader() {
+		s.releaseMergeSources(g)
+	}
 	if round := c.pollRounds[g.id]; round != nil {
 		if !s.stepRound(round) {
 			delete(c.pollRounds, g.id)
@@ -234,6 +251,14 @@ func (s *simulation) stepPoll(g *simulatedGroup) {
 		return
 	}
 	status := g.getStatus()
+	if c.getStart().IsReplaced(status.Inventory) {
+		known.IsAnswering, known.HasOutage, c.isReplaced = false, true, true
+		s.events[eventReplacedControl]++
+		return
+	}
+	if status.AcceptedRestoreCount > known.History.RestoreCount {
+		known.History, known.IsRecovering = History{g.incarnation, status.AcceptedRestoreCount}, true
+	}
 	inventory := NewInventory(status, true)
 	adoption := c.getStart().NewAdoption(status)
 	if s.compareInventory(status, adoption == nil); adoption != nil && s.sendMessage(message{groupID: g.id, command: adoption}) == nil {
@@ -249,7 +274,7 @@ func (s *simulation) stepPoll(g *simulatedGroup) {
 	}
 	for _, garbage := range c.ListGarbage(g.id, status.Inventory) {
 		if !slices.ContainsFunc(garbage.Successors, s.isUnserved) {
-			_ = s.sendCommand(message{groupID: g.id, command: garbage.Discard, evidenceStep: s.step})
+			_ = s.sendCommand(message{groupID: g.id, command: garbage.Command, evidenceStep: s.step})
 		}
 	}
 }
@@ -260,7 +285,7 @@ func (s *simulation) isUnserved(entry *clusterpb.DirectoryEntry) bool {
 
 func (s *simulation) compareInventory(status *messagepb.GroupStatus, isFinal bool) {
 	c, record := &s.control, s.control.groups[status.Id].Record
-	foreignID := cmp.Or(c.origins.FindForeignOperation(status.Inventory.LatestOrigin), c.FindRevivedClaim(status))
+	foreignID := cmp.Or(c.origins.FindForeignOperation(status.Inventory.LatestOrigin), c.FindRevivedClaim(status), c.FindOperationOfReplacedControl(status))
 	if record.UnknownOperationId != 0 || HasReported(record, c.startID) && !record.IsDeclaredLost &&
 		status.Inventory.HighestOperationId <= record.GetLastId() && foreignID == 0 {
 		return
@@ -273,6 +298,9 @@ func (s *simulation) compareInventory(status *messagepb.GroupStatus, isFinal boo
 		if !isFinal {
 			return
 		}
+		if record.IsDeclaredLost && !c.IsOld && c.rebuildID != 0 {
+			edited.LastId = new(c.LastID)
+		}
 		edited.ReportedStartId, edited.IsDeclaredLost = c.startID, false
 		for _, id := range ListStartedMoves(status.Inventory) {
 			if IsQueued(c.Moves[id]) {
@@ -283,12 +311,17 @@ func (s *simulation) compareInventory(status *messagepb.GroupStatus, isFinal boo
 	s.logStep("the control group has the report {%v}", c.groups[status.Id].Record)
 }
 
+func (s *simulation) awaitsDirectory(g *simulatedGroup) bool {
+	return g.hasLeader() && s.control.groups[g.id].AwaitsDirectory(NewInventory(g.getStatus(), true))
+}
+
 // stepComparison advances the round of the groups whose claims conflict.
 func (s *simulation) stepComparison() {
 	c := &s.control
 	if c.comparison == nil {
 		ids := c.claims.ListGroupsToCompare(&c.Records)
-		if c.IsOld && len(c.pollRounds) > 0 {
+		// The control group tests the latest poll. The healing passes have a fixed order, in which a poll's round can always have ended here.
+		if c.IsOld && (len(c.pollRounds) > 0 || s.isHealed && slices.ContainsFunc(s.groups[1:], s.awaitsDirectory)) || c.IsRebuilding {
 			ids = groupIDs
 		}
 		if len(ids) == 0 {
@@ -304,6 +337,10 @@ func (s *simulation) stepComparison() {
 // stepIntent proposes the unfinished creation or drop of name, if any.
 func (s *simulation) stepIntent(name string) {
 	c, entry := &s.control, s.control.Entries[name]
+	if entry.GetMergeId() != 0 && (entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE || s.random.IntN(2) == 0) {
+		s.stepMerge(entry)
+		return
+	}
 	if entry.GetState() == clusterpb.DirectoryEntry_STATE_ACTIVE || !c.AreConfirmed() {
 		return
 	}
@@ -366,31 +403,41 @@ func (s *simulation) requestOperation(name string) {
 		if s.random.Float64() < 0.15 {
 			s.cancelMove(c.OpenMoveIDs[name])
 		}
-	case !c.AreConfirmed():
+	case !c.AreConfirmed(), c.isReplaced:
 	case len(c.ListEntries(partition)) == 0:
 		s.requestCreation(partition, groupID)
 	case entry == nil:
 		s.requestSplit(name)
 	case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE || s.isMoving(entry):
+	case s.hasMerges && name != partition && s.random.Float64() < 0.8:
+		if groupID = s.requestMerge(entry); groupID != 0 {
+			s.requestMove(entry, groupID)
+		}
+	case s.hasMerges && s.random.Float64() < 0.8: // A partition must outlast several splits and merges.
 	case s.drawEvent(eventDrop, 0.15):
 		s.requestDrop(partition)
 	case groupID != entry.Group && !s.isBusy(entry):
-		move := &messagepb.Move{
-			Id: c.allocateID(entry.Group, groupID), Partition: name, Bounds: entry.Bounds, SourceGroup: entry.Group, DestinationGroup: groupID,
-			Options: &messagepb.MoveOptions{KeepSourceMs: s.random.Uint64N(2)}, Progress: &messagepb.MoveProgress{State: stateQueued},
-		}
-		if previous := c.Moves[entry.CompletedMoveId]; IsSourceRetained(previous) && previous.Move.SourceGroup == groupID &&
-			proto.Equal(previous.Move.Bounds, entry.Bounds) {
-			move.ReversesMoveId = previous.Move.Id
-		}
-		c.storeChanges(Actions{Moves: []*clusterpb.MoveRecord{{Move: move, Revision: 1}}})
-		s.logStep("the operator starts {%v}", move)
+		s.requestMove(entry, groupID)
 	}
 }
 
-// isBusy reports whether the range of entry has an open move, a pending abort or an unfinished split.
+func (s *simulation) requestMove(entry *clusterpb.DirectoryEntry, groupID uint64) {
+	c := &s.control
+	move := &messagepb.Move{
+		Id: c.allocateID(entry.Group, groupID), Partition: entry.Name, Bounds: entry.Bounds, SourceGroup: entry.Group, DestinationGroup: groupID,
+		Options: &messagepb.MoveOptions{KeepSourceMs: s.random.Uint64N(2)}, Progress: &messagepb.MoveProgress{State: stateQueued},
+	}
+	if previous := c.Moves[entry.CompletedMoveId]; IsSourceRetained(previous) && previous.Move.SourceGroup == groupID &&
+		proto.Equal(previous.Move.Bounds, entry.Bounds) {
+		move.ReversesMoveId = previous.Move.Id
+	}
+	c.storeChanges(Actions{Moves: []*clusterpb.MoveRecord{{Move: move, Revision: 1}}})
+	s.logStep("the operator starts {%v}", move)
+}
+
+// isBusy reports whether the range of entry has an open move, a pending abort or an unfinished split or merge.
 func (s *simulation) isBusy(entry *clusterpb.DirectoryEntry) bool {
-	return s.isMoving(entry) || s.control.FindUnfinishedSplit(entry) != nil
+	return s.isMoving(entry) || s.control.FindUnfinishedSplit(entry) != nil || s.control.FindUnfinishedMerge(entry) != nil
 }
 
 func (s *simulation) isMoving(entry *clusterpb.DirectoryEntry) bool {

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -95,6 +96,9 @@ func (g *simulatedGroup) getStatus() *messagepb.GroupStatus {
 		Id: g.id, Incarnation: g.incarnation, RestoreCount: g.catalog.GetRestoreCount(), Inventory: g.catalog.GetInventory(),
 		ClusterVersion: g.catalog.GetClusterVersion(),
 	}
+	if g.isRecovering() {
+		status.AcceptedRestoreCount = g.acceptedCount
+	}
 	g.catalog.AddInventoryDetails(status.Inventory)
 	return status
 }
@@ -146,6 +150,7 @@ func (s *simulation) deliverLateMessage() {
 func (s *simulation) deliverMessage(sent message) error {
 	g, command := s.groups[sent.groupID], sent.command
 	if !g.hasLeader() || g.isRecovering() && catalog.IsMoveCommand(command) ||
+		command.GetMergePartitions() != nil && g.isRecovering() && !g.catalog.HasMerged(command.GetMergePartitions()) ||
 		command.GetUnfreeze() != nil && g.isMoveInRecovery(command.GetUnfreeze().MoveId) ||
 		(History{g.incarnation, g.acceptedCount}).Supersedes(sent.expectedHistory) {
 		return errUnanswered
@@ -167,6 +172,8 @@ func (s *simulation) deliverMessage(sent message) error {
 		s.noteUnnoticedFaults(sent)
 		if effect.SecondStoreID != 0 {
 			s.applySplit(g, effect.StoreID, effect.SecondStoreID, command.GetSplitPartition())
+		} else if effect.IsStoreCommand && command.GetMergePartitions() != nil {
+			s.applyMerge(g, effect.StoreID)
 		} else if effect.IsStoreCommand {
 			g.stores[effect.StoreID] = applyToStore(g.stores[effect.StoreID], sent)
 		}
@@ -236,7 +243,8 @@ func (s *simulation) stepMover(source *simulatedGroup, id uint64) {
 				MoveId: id, Partition: move.Spec.Partition, Attempt: move.Attempt, Summary: move.Summary,
 			}}
 		}
-		if sendTo(destination, command) == nil {
+		revocation := source.catalog.NewLateAbort(command)
+		if err := sendTo(destination, cmp.Or(revocation, command)); err == nil || revocation != nil && isRejected(err) {
 			_ = sendTo(source, &clusterpb.Command{Kind: &clusterpb.Command_MarkDelivered{MarkDelivered: &clusterpb.MarkDelivered{MoveId: id}}})
 		}
 	case held.GetHighestId() > id && held.Incoming.GetId() != id && !catalog.IsOwnedSinceBefore(held, id),
@@ -258,7 +266,7 @@ func (s *simulation) stepUndecidedMove(
 		begin := &clusterpb.BeginIncoming{
 			MoveId: id, Partition: name, Epoch: move.Epoch, Source: &clusterpb.GroupAddress{Id: source.id},
 			PreservesPreviousMove: true, PreservesKeptCopy: true, Range: source.catalog.GetStore(move.StoreId).GetRange(),
-			OriginStartId: move.Spec.OriginStartId,
+			OriginStartId: move.Spec.OriginStartId, CreationId: move.Spec.CreationId,
 		}
 		if kept := destination.catalog.GetMove(move.Spec.ReversesMoveId); kept.GetDelivered() && !kept.Finished {
 			begin.ReversesMoveId = move.Spec.ReversesMoveId

@@ -103,6 +103,10 @@ func (s *simulation) checkQuarantine(g *simulatedGroup, quarantine *clusterpb.Qu
 		return
 	}
 	for _, entry := range c.ListOverlappingRanges(messagepb.GetPartitionName(quarantine.Partition), g.stores[held.StoreId].bounds) {
+		// A rebuild can lack the ID of a range's split, and can have missed a split that later disks bring back during a move.
+		if s.rebuildsControl && (quarantine.OperationId < entry.OperationId || c.Entries[quarantine.Partition] == nil && c.OpenMoveIDs[entry.Name] != 0) {
+			continue
+		}
 		if entry.Bounds != nil && entry.Group == g.id && entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE &&
 			g.stores[held.StoreId].lineage == s.givenUpAt["p"] && quarantine.OperationId >= GetCreationID(entry) {
 			s.reportViolation("lost part: group %d quarantines %q, which has its range {%v}", g.id, quarantine.Partition, entry)

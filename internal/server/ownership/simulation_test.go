@@ -79,6 +79,10 @@ type simulation struct {
 	faultStepCount int
 	step           int
 	isHealed       bool
+	// rebuildsControl means that the operator rebuilds old records, which need not converge otherwise.
+	rebuildsControl bool
+	// hasMerges means that the operator also merges ranges.
+	hasMerges bool
 	// groups is by ID.
 	groups       [groupCount + 1]*simulatedGroup
 	control      simulatedControl
@@ -102,10 +106,7 @@ func newSimulation(seed uint64, reconcile reconcileFunction) *simulation {
 			s.faults = append(s.faults, fault, fault)
 		}
 	}
-	s.control.Records = Records{
-		Entries: map[string]*clusterpb.DirectoryEntry{}, Moves: map[uint64]*clusterpb.MoveRecord{}, OpenMoveIDs: map[string]uint64{},
-		Ranges: RangeIndex{},
-	}
+	s.control.Records = newEmptyRecords(0)
 	for _, id := range groupIDs {
 		s.groups[id] = &simulatedGroup{id: id, groupDisks: s.newEmptyDisks(), servedStores: map[string]uint64{}, servedBounds: map[string]*messagepb.RangeBounds{}}
 		s.control.groups[id] = Group{Record: &clusterpb.GroupRecord{Id: id, HasCheckedEntries: true}, History: History{Incarnation: 1}}
@@ -177,6 +178,14 @@ func (s *simulation) runSteps() string {
 func (s *simulation) takeRandomStep() {
 	g, name := s.drawGroup(), drawElement(s, s.keyNames)
 	switch draw := s.random.IntN(100); {
+	case s.control.IsRebuilding && draw < 44: // The movers would otherwise end nearly every move before the rebuild does.
+		if s.stepComparison(); draw%2 == 0 {
+			s.stepPoll(g)
+		}
+	case s.hasMerges && draw < 12:
+		if s.stepIntent(name); draw%3 == 0 {
+			s.requestOperation(name)
+		}
 	case draw < 24:
 		if ids := s.control.listTrackedMoves(); len(ids) > 0 {
 			s.stepTracker(drawElement(s, ids))
@@ -232,6 +241,10 @@ func (s *simulation) injectFault(fault event, g *simulatedGroup) {
 		s.hasUnnoticedFault, g.rolledBackAt = true, s.step
 	case fault == eventControlRestore && len(c.backups) > 0:
 		s.restoreControl(max(0, len(c.backups)-1-s.random.IntN(2)))
+	case fault == eventControlLoss:
+		s.loseControlDisks()
+	case fault == eventRebuildOfOldRecords && c.IsOld && !c.IsRebuilding && !c.isReplaced:
+		s.beginRebuild()
 	case fault == eventDeclaredLost && !g.hasLeader():
 		c.editGroup(g.id, func(record *clusterpb.GroupRecord) { record.IsDeclaredLost = true })
 		s.hasUnnoticedFault = true
@@ -281,6 +294,9 @@ func (s *simulation) takeHealingPass(pass int) {
 		s.step++
 	}
 	runStep(s.deliverLateMessage)
+	if s.rebuildsControl {
+		runStep(s.rebuildIfNeeded)
+	}
 	runStep(s.stepComparison)
 	for _, g := range s.groups[1:] {
 		runStep(func() { s.startGroup(g) })
@@ -302,16 +318,18 @@ func (s *simulation) takeHealingPass(pass int) {
 // needsCancellation reports whether a fault has destroyed a copy of the partition of move id. Its commit can then wait
 // for a destination that was rebuilt.
 func (s *simulation) needsCancellation(id uint64) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(s.lostAt)), func(lineage int) bool {
-		return s.names[lineage] == messagepb.GetPartitionName(s.control.Moves[id].Move.Partition)
-	})
+	return s.hasLostCopy(messagepb.GetPartitionName(s.control.Moves[id].Move.Partition))
 }
 
-// In the first two seeds a restored destination receives a late Activate. In the last, an obsolete copy is the only one.
+func (s *simulation) hasLostCopy(partition string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.lostAt)), func(lineage int) bool { return s.names[lineage] == partition })
+}
+
+// In the first two seeds a restored destination receives a late Activate. In the last two, an obsolete copy is the only one.
 // They show that only while the simulation's draws stay the same.
 func TestSeedsThatHaveFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{101382, 268858, 35192} {
+	for _, seed := range []uint64{101382, 268858, 35192, 40716} {
 		if violation := newSimulation(seed, Reconcile).runSteps(); violation != "" {
 			t.Errorf("seed %d at %s", seed, violation)
 		}

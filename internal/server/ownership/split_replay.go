@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // A catalog that is rolled back to before a split claims the keys of both parts under one name. It could keep neither
@@ -28,9 +29,11 @@ func (r *Records) listOverlappingRanges(claim Claim) []*clusterpb.DirectoryEntry
 // findLostSplit returns the upper part of the earliest split within claim, or nil. It also returns nil if the group could
 // keep no part, or if claim is of another partition with the same name.
 func (r *Records) findLostSplit(claim Claim) (earliest *clusterpb.DirectoryEntry) {
-	entry := r.Entries[claim.Name]
+	// That is the entry with the name of claim, unless a merge has ended that name.
+	entry := r.FindRange(claim.Partition, claim.Bounds.GetStart())
 	if entry.GetBounds() == nil || entry.State == clusterpb.DirectoryEntry_STATE_DROPPING || claim.isWithin(toKeyRange(entry.Bounds)) ||
-		claim.OperationID < entry.OperationId || claim.OperationID > r.Groups.GetGroup(claim.GroupID).Record.GetLastId() {
+		claim.OperationID < GetCreationID(entry) || claim.OperationID > r.Groups.GetGroup(claim.GroupID).Record.GetLastId() ||
+		r.isUnrecordedMerge(claim) {
 		return nil
 	}
 	keepsPart := r.IsOld // Old records can lack the return of a part.
@@ -47,12 +50,13 @@ func (r *Records) findLostSplit(claim Claim) (earliest *clusterpb.DirectoryEntry
 }
 
 // replayLostSplits repeats the next lost split of each claim in survey, and reports whether the round must end. The next
-// round then has the narrower claims. A claim whose replay is rejected stays as it is, and is quarantined as a whole.
+// round then has the narrower claims, or the record of a finished merge. A claim whose replay is rejected stays as it is, and is quarantined as a whole.
 func (d *decision) replayLostSplits(survey Survey) (hasReplayed bool) {
 	for _, groupID := range slices.Sorted(maps.Keys(survey)) {
 		for _, claim := range survey[groupID].Claims {
 			upper := d.findLostSplit(claim)
 			if upper == nil {
+				hasReplayed = hasReplayed || d.isUnrecordedMerge(claim) && d.AreConfirmed()
 				continue
 			}
 			proposal := newProposal(groupID, "replay split", claim.Name, NewSplitCommand(claim.Name, upper))
@@ -66,16 +70,14 @@ func (d *decision) replayLostSplits(survey Survey) (hasReplayed bool) {
 }
 
 // findUnrecordedSplit returns the entry for claim if it is the upper part of a split that its group has applied, and that
-// another history of the group or of the records has rejected. The directory assigns those keys to the group, under another name.
+// another history of the group or of the records has rejected or merged. The directory assigns those keys to the group, under another name.
 func (r *Records) findUnrecordedSplit(claim Claim) *clusterpb.DirectoryEntry {
 	key, entry := claim.Bounds.GetStart(), r.Entries[claim.Name]
-	if len(key) == 0 || claim.OperationID > r.LastID ||
-		entry != nil && (!IsUnfinishedSplit(entry) || entry.OperationId <= claim.OperationID) {
+	if len(key) == 0 || entry != nil && (!IsUnfinishedSplit(entry) || entry.OperationId <= claim.OperationID) {
 		return nil
 	}
 	parent := r.FindRange(claim.Partition, key)
-	if parent.GetGroup() != claim.GroupID || parent.State != clusterpb.DirectoryEntry_STATE_ACTIVE ||
-		claim.OperationID < GetCreationID(parent) || r.OpenMoveIDs[parent.Name] != 0 || r.FindUnfinishedSplit(parent) != entry {
+	if !r.canAdoptBoundary(parent, claim) || r.FindUnfinishedSplit(parent) != entry {
 		return nil
 	}
 	upper := NewSplitEntry(parent, key)
@@ -83,12 +85,28 @@ func (r *Records) findUnrecordedSplit(claim Claim) *clusterpb.DirectoryEntry {
 	return upper
 }
 
-// adoptSplit records one such split of survey.
+// canAdoptBoundary reports whether a bound of claim may divide parent, which may be nil.
+func (r *Records) canAdoptBoundary(parent *clusterpb.DirectoryEntry, claim Claim) bool {
+	return parent.GetGroup() == claim.GroupID && parent.State == clusterpb.DirectoryEntry_STATE_ACTIVE &&
+		claim.OperationID >= GetCreationID(parent) && claim.OperationID <= r.LastID
+}
+
+// adoptSplit records one such split of survey, or else the boundary of one lost merge. It first aborts a queued move of that
+// range. A running one must end by itself, and suspends the claims meanwhile.
 func (d *decision) adoptSplit(survey Survey) Actions {
-	for _, groupID := range slices.Sorted(maps.Keys(survey)) {
-		for _, claim := range survey[groupID].Claims {
-			if upper := d.findUnrecordedSplit(claim); upper != nil && d.AreConfirmed() {
-				return Actions{Entries: []*clusterpb.DirectoryEntry{d.NarrowParent(upper), upper}}
+	for _, findUpper := range []func(Claim) *clusterpb.DirectoryEntry{d.findUnrecordedSplit, d.findLostMerge} {
+		for _, groupID := range slices.Sorted(maps.Keys(survey)) {
+			for _, claim := range survey[groupID].Claims {
+				upper := findUpper(claim)
+				if upper == nil || !d.AreConfirmed() {
+					continue
+				}
+				lower := d.NarrowParent(upper)
+				if move := d.Moves[d.OpenMoveIDs[lower.Name]]; move == nil {
+					return Actions{Entries: []*clusterpb.DirectoryEntry{lower, upper}}
+				} else if IsQueued(move) {
+					return editMove(move, func(edited *clusterpb.MoveRecord) { MarkAborted(edited, catalog.ForcedRecoveryAbortReason, d.UnixMs) })
+				}
 			}
 		}
 	}
@@ -109,7 +127,9 @@ func (x *ClaimIndex) ListGroupsToCompare(records *Records) []uint64 {
 		}
 	}
 	addGroups(maps.Keys(records.Ranges), func(claim Claim) bool { return records.findLostSplit(claim) != nil })
-	addGroups(maps.Keys(x.splitPartitions), func(claim Claim) bool { return records.findUnrecordedSplit(claim) != nil && !records.IsOld })
+	addGroups(maps.Keys(x.splitPartitions), func(claim Claim) bool {
+		return !records.IsOld && (records.findUnrecordedSplit(claim) != nil || records.findLostMerge(claim) != nil)
+	})
 	slices.Sort(ids)
 	return slices.Compact(ids)
 }

@@ -9,7 +9,7 @@ import (
 
 // A source in a forced recovery may have lost the commit of a running move. The move is therefore suspended before the
 // source serves anything, and its partition stays suspended until the move has ended, or the destination has shown that
-// there was no commit. See journal/bug-accepted-reboot-aborts-moves.md.
+// there was no commit. See journal/bugs/ownership.md#accepted-reboot-aborts-moves.
 
 // suspendMoves suspends, once for each restore count, the running moves of the undecided names out of the group of inventory.
 func (d *decision) suspendMoves(groupID uint64, inventory *Inventory) (actions Actions) {

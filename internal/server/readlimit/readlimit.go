@@ -11,11 +11,13 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 const (
@@ -42,6 +44,8 @@ type Limiter struct {
 	queues     map[string]*queue
 	backlogs   queueHeap
 	freeQueues []*queue
+	// unyieldedTime is how long slots have been held since the latest yield of YieldProcessorIfDue.
+	unyieldedTime atomic.Int64
 	// virtualTime is the highest usedTime at which a waiting read has started. A backlog begins there, so idle time
 	// earns no credit.
 	virtualTime time.Duration
@@ -122,6 +126,7 @@ func (l *Limiter) waitForResult(ctx context.Context, queued *waiter) error {
 // Release ends a read, and returns the time for which it has held the slot.
 func (s *Slot) Release() time.Duration {
 	l, duration := s.limiter, time.Since(s.startedAt)
+	l.unyieldedTime.Add(int64(duration))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.freeSlotLocked(s.queue, duration)
@@ -145,6 +150,16 @@ func (s *Slot) Yield() {
 	l.mutex.Unlock()
 	<-queued.result //nolint:errcheck // A read that has begun is never refused.
 	s.startedAt = time.Now()
+}
+
+// YieldProcessorIfDue lets all other work of the process go first, once for each pacing.YieldInterval of reads. A read
+// with a low priority calls it after Acquire. The wait holds the slot, but does not count as the read's time.
+func (s *Slot) YieldProcessorIfDue() {
+	if unyieldedTime := &s.limiter.unyieldedTime; unyieldedTime.Load() >= int64(pacing.YieldInterval) {
+		unyieldedTime.Store(0)
+		pacing.YieldToRequests()
+		s.startedAt = time.Now()
+	}
 }
 
 // HasWaiters reports whether a read is waiting for a slot.

@@ -4,136 +4,199 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-
-	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"strings"
 )
 
-// journal/rebalancing.md has the measurements behind these values.
-const (
-	// A group is balanced within this fraction of the lowest load that moves could give it.
-	tolerance = 0.1
-	// A move must lower the higher load of its two groups by this fraction of the partition's load.
-	// Below that it mostly relocates a hot spot.
-	minGainFraction = 0.25
-	// Of the moves with at least this fraction of the best gain, the one with the fewest bytes is chosen.
-	similarGainFraction = 0.5
-)
+// maxDestinationCount bounds the groups that are tried for one source, so that the cost of a plan does not grow with
+// the product of the groups and the partitions.
+const maxDestinationCount = 32
 
-// PlanBalance returns at most maxMoveCount moves, each of which unloads the most loaded group that can
-// be unloaded. No move raises a group to the load that its source had.
+// PlanBalance returns the moves, at most maxMoveCount, and the splits that bring the groups within their limits, for one
+// resource after another. It unloads the most loaded group first, and then fills those that are far below their target. No
+// move raises a group to the usage that its source had, or takes one beyond the limits of an earlier resource. With the
+// metric All, the last resort is a swap, whose two moves meet those conditions together.
 func (c *Cluster) PlanBalance(maxMoveCount int) *Plan {
-	for {
-		var notes []string
-		var selected *candidate
-		for _, source := range c.listOverloadedGroups() {
-			var note string
-			selected, note = c.selectMove(source)
-			if selected != nil {
-				break
-			}
-			notes = append(notes, note)
+	c.setTargets() // ExcludeGroup can have changed them.
+	var notes []string
+	for index, r := range c.resources {
+		pass := &balancingPass{
+			Cluster: c, resource: r, earlierResources: c.resources[:index], obstacles: map[*group]string{}, checkedMoveCount: len(c.moves),
+			isSwapSearched: map[*group]bool{},
 		}
-		if selected == nil {
-			if len(notes) > 0 {
-				notes = append(notes, c.describeDegradedGroups()...)
-			}
-			return c.buildPlan(notes)
-		}
-		if len(c.moves) >= maxMoveCount {
+		if source := pass.addActions(maxMoveCount); source != nil {
 			return c.buildPlan(append(notes,
-				fmt.Sprintf("More moves would unload group %d further; the plan is limited to %d.",
-					selected.source.id, maxMoveCount)))
+				fmt.Sprintf("More moves would unload group %d further; the plan is limited to %d.", source.id, maxMoveCount)))
 		}
-		c.addMove(selected.partition, selected.source, selected.destination)
+		notes = append(notes, pass.listNotes()...)
 	}
+	if len(notes) > 0 {
+		notes = append(notes, c.describeDegradedGroups()...)
+	}
+	return c.buildPlan(notes)
 }
 
 func (c *Cluster) describeDegradedGroups() (notes []string) {
 	for _, each := range c.groups {
-		if each.exclusion == "" && each.degradation != "" {
-			notes = append(notes, fmt.Sprintf("Group %d receives no partition, because it %s.", each.id, each.degradation))
+		if each.exclusion == "" && each.Degradation != "" {
+			notes = append(notes, fmt.Sprintf("Group %d receives no partition, because it %s.", each.id, each.Degradation))
 		}
 	}
 	return notes
 }
 
-// listOverloadedGroups returns the groups above the mean by more than the tolerance, most loaded first. It omits a
-// negligible load.
-func (c *Cluster) listOverloadedGroups() []*group {
-	totalLoad, groupCount := 0.0, 0
-	for _, each := range c.groups {
-		if each.exclusion == "" || slices.ContainsFunc(each.partitions, (*partition).isAvailable) {
-			totalLoad, groupCount = totalLoad+each.load, groupCount+1
+// balancingPass evens out one resource.
+type balancingPass struct {
+	*Cluster
+	resource         *resource
+	earlierResources []*resource
+	// obstacles says why each of its groups can be unloaded no further, as a sentence without its period.
+	obstacles map[*group]string
+	// checkedMoveCount is the length of moves when obstacles was last empty.
+	checkedMoveCount int
+	// isSwapSearched has the groups for which findSwap has searched. It does so once for each.
+	isSwapSearched map[*group]bool
+}
+
+// addActions returns nil, or the source of the action for which the plan has no room.
+func (p *balancingPass) addActions(maxMoveCount int) *group {
+	for {
+		switch next := p.findAction(); {
+		case next == nil:
+			// A source can succeed once another has been unloaded, so each gets another attempt.
+			if p.resetObstacles() {
+				continue
+			}
+			found := p.findSwap()
+			if found == nil {
+				return nil
+			}
+			if len(p.moves)+len(p.splits)+2 > maxMoveCount {
+				return found.forward.source
+			}
+			p.addSwap(found)
+		case len(p.moves)+len(p.splits) >= maxMoveCount:
+			return next.source
+		default:
+			p.addAction(next)
 		}
 	}
-	overloaded := slices.DeleteFunc(slices.Clone(c.groups), func(each *group) bool {
-		return each.load*float64(groupCount) <= totalLoad*(1+tolerance) || each.load < c.metric.getMinLoad()
-	})
-	slices.SortStableFunc(overloaded, func(a, b *group) int { return cmp.Compare(b.load, a.load) })
-	return overloaded
 }
 
-type candidate struct {
-	*partition
-	source, destination *group
-	// gain is the fall in the higher load of the two groups.
-	gain float64
-}
-
-// listHealthyGroups returns the groups that are not degraded, least loaded first.
-func (c *Cluster) listHealthyGroups() []*group {
-	healthy := slices.DeleteFunc(slices.Clone(c.groups), func(each *group) bool { return each.degradation != "" })
-	slices.SortStableFunc(healthy, func(a, b *group) int { return cmp.Compare(a.load, b.load) })
-	return healthy
-}
-
-// selectDestination returns the first of destinations that can take moved, or nil. It passes over one whose leader would
-// lack cores, unless source lacks more.
-func (c *Cluster) selectDestination(moved *partition, source *group, destinations []*group) *group {
-	for _, destination := range destinations {
-		if !c.canReceive(destination, moved) {
+// findAction returns an action for the highest source that has one, or nil.
+func (p *balancingPass) findAction() *action {
+	sources, destinations, underusedGroups := p.rankGroups()
+	for _, source := range sources {
+		candidates := destinations
+		if !p.resource.isOverused(source) {
+			// The parts of a planned split may fill those groups.
+			if candidates = underusedGroups; len(candidates) == 0 || len(p.splits) > 0 {
+				continue
+			}
+		}
+		if p.obstacles[source] = p.findSourceObstacle(source); p.obstacles[source] != "" {
 			continue
 		}
-		if c.usedCores[moved.Name] == 0 {
-			return destination
-		}
-		projectedCores := c.sumUsedCores(destination) + c.usedCores[moved.Name]
-		if !bulkmoverpb.ExceedsCPUCapacity(projectedCores, destination.coreCount) ||
-			projectedCores*float64(source.coreCount) < c.sumUsedCores(source)*float64(destination.coreCount) {
-			return destination
+		var found *action
+		if found, p.obstacles[source] = p.newSelection(source, candidates).selectAction(); found != nil {
+			return found
 		}
 	}
 	return nil
 }
 
-// selectMove returns the best move out of source, or else a note on why there is none.
-func (c *Cluster) selectMove(source *group) (selected *candidate, note string) {
-	heaviest := slices.MaxFunc(source.partitions, func(a, b *partition) int { return cmp.Compare(a.load, b.load) })
-	if source.load <= heaviest.load*(1+tolerance) {
-		return nil, fmt.Sprintf("Group %d stays above the mean: partition %q is %.0f%% of its projected load, and "+
-			"moving it would only relocate the hot spot; see 'bulkmover partition split --by load'.",
-			source.id, messagepb.GetPartitionName(heaviest.Name), 100*heaviest.load/source.load)
+func (p *balancingPass) addAction(added *action) {
+	cause := added.source
+	if !p.resource.isOverused(cause) {
+		cause = added.destinations[0]
 	}
-	var candidates []*candidate
-	bestGain, destinations := 0.0, c.listHealthyGroups()
-	for _, moved := range source.partitions {
-		if moved.isMoving || moved.load == 0 {
+	reason := p.resource.describeUsage(cause)
+	if added.shares != nil {
+		p.addSplit(added, reason)
+	} else if p.addMove(added.partition, added.source, added.destinations[0]); p.metric == All {
+		p.moves[len(p.moves)-1].Reason = reason
+	}
+}
+
+// resetObstacles returns false, and keeps the obstacles, if the plan has not grown since the previous call.
+func (p *balancingPass) resetObstacles() bool {
+	if len(p.moves) == p.checkedMoveCount {
+		return false
+	}
+	p.checkedMoveCount = len(p.moves)
+	clear(p.obstacles)
+	return true
+}
+
+// rankGroups returns the groups above their target, the highest first, and those that can receive a partition, the
+// lowest first. underusedGroups are the destinations below their lower limit.
+func (p *balancingPass) rankGroups() (sources, destinations, underusedGroups []*group) {
+	r := p.resource
+	for _, each := range p.groups {
+		if each.target[r.index] == 0 {
 			continue
 		}
-		if destination := c.selectDestination(moved, source, destinations); destination != nil {
-			if gain := min(moved.load, source.load-destination.load-moved.load); gain >= moved.load*minGainFraction {
-				candidates, bestGain =
-					append(candidates, &candidate{moved, source, destination, gain}), max(bestGain, gain)
-			}
+		if r.getRatio(each) > 1 && each.usage[r.index] >= r.minUsage && !each.awaitsSplit && p.obstacles[each] == "" {
+			sources = append(sources, each)
+		}
+		if each.getObstacle() == "" && !each.isAtStoreLimit() {
+			destinations = append(destinations, each)
 		}
 	}
-	for _, each := range candidates {
-		if each.gain >= bestGain*similarGainFraction && (selected == nil || each.LogicalBytes < selected.LogicalBytes) {
-			selected = each
+	slices.SortFunc(sources, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(r.getRatio(b), r.getRatio(a)), cmp.Compare(a.id, b.id))
+	})
+	slices.SortFunc(destinations, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(r.scaleToTarget(a, r.getPeakUsage(a)), r.scaleToTarget(b, r.getPeakUsage(b))), cmp.Compare(a.id, b.id))
+	})
+	for _, each := range destinations {
+		if p.isUnderused(each) {
+			underusedGroups = append(underusedGroups, each)
 		}
 	}
-	return selected, fmt.Sprintf("Group %d stays above the mean: each of its partitions is moving, would overload "+
-		"its destination, or has no healthy group with space for it.", source.id)
+	return sources, destinations, underusedGroups
 }
+
+func (p *balancingPass) isUnderused(g *group) bool {
+	lower, _ := p.resource.getLimits(g)
+	return p.resource.getPeakUsage(g) < lower && (p.resource.index != loadIndex || !g.HasHadHighLoad)
+}
+
+// findSourceObstacle returns "" if source may be unloaded.
+func (p *balancingPass) findSourceObstacle(source *group) string {
+	switch r := p.resource; {
+	case source.Restriction != "":
+		return "it " + source.Restriction
+	case r.index == loadIndex && source.HasHadLowLoad && r.isOverused(source):
+		return "that load has not lasted for the whole window"
+	case r.index == cpuIndex && source.hasOpenMove:
+		return "that includes the work of an open move"
+	case source.incomingCount > 0 && (!r.isTraffic() || !r.isOverused(source)):
+		return "it is still receiving partitions" // Passing others on can wait for the actual figures.
+	}
+	return ""
+}
+
+// listNotes says why each group is still beyond its limits.
+func (p *balancingPass) listNotes() (notes []string) {
+	r := p.resource
+	var underusedNotes []string
+	for _, each := range p.groups {
+		switch usage := r.describeUsage; {
+		case each.awaitsSplit || each.target[r.index] == 0:
+		case r.isOverused(each) && p.metric != All:
+			notes = append(notes, fmt.Sprintf("Group %d stays above the mean: %s.", each.id, p.obstacles[each]))
+		case r.isOverused(each):
+			notes = append(notes, fmt.Sprintf("%s, but %s.", capitalize(usage(each)), p.obstacles[each]))
+		case p.metric == All && p.isUnderused(each) && each.getObstacle() == "":
+			underusedNotes = append(underusedNotes,
+				capitalize(usage(each))+", but no other group has a partition that could move there without a worse imbalance.")
+		}
+	}
+	if len(notes) > 0 {
+		return notes // They explain the groups below their limit too.
+	}
+	return underusedNotes
+}
+
+// capitalize requires that text starts with an ASCII letter.
+func capitalize(text string) string { return strings.ToUpper(text[:1]) + text[1:] }

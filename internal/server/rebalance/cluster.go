@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/storage/diskspace"
 )
 
@@ -16,39 +17,84 @@ import (
 // modifies it, so it yields one plan.
 type Cluster struct {
 	metric Metric
+	// resources lists what PlanBalance evens out, the most important first.
+	resources []*resource
 	// groups is in order of ID.
 	groups    []*group
 	openMoves []*bulkmoverpb.Move
 	moves     []Move
+	splits    []Split
 	// space is not raised by an outgoing move, since a source frees its copy only after the cutover.
 	space *diskspace.Ledger
-	// usedCores has the CPU use of each partition at its present leader, by name.
-	usedCores map[string]float64
+}
+
+// Range is a range, or a partition that is not split, and what a plan may do with it.
+type Range struct {
+	*bulkmoverpb.Partition
+	// Load is by the cluster's metric. TransientLoad is additional load that counts only against a destination.
+	Load, TransientLoad float64
+	// UsedCores is the CPU use at the present leader.
+	UsedCores float64
+	// Restriction says why no plan may move the range, as in "is pinned"; "" if any may. Cooldown says the same, but
+	// does not apply to a drain.
+	Restriction, Cooldown string
+	// FormerGroupIDs lists the groups into which only a drain may move the range.
+	FormerGroupIDs []uint64
+	// HasAborted is set if the range's latest move did not complete. The range then takes part in no swap, half of which
+	// would add to the imbalance.
+	HasAborted bool
+	// IsSplittable permits a split. Otherwise SplitRestriction can say why, as a sentence without its period.
+	IsSplittable     bool
+	SplitRestriction string
+}
+
+// Condition is what a caller knows about a group beyond its status. Each text has the form "has no leader".
+type Condition struct {
+	// Degradation says why only a drain without another placement may use the group; "" if it is healthy.
+	Degradation string
+	// Restriction says why nothing may move into the group or out of it.
+	Restriction string
+	// HasHadLowLoad and HasHadHighLoad are set if the group's load was not clearly above, or below, the mean throughout
+	// the measurement. The group is then not unloaded, or not filled, for its load.
+	HasHadLowLoad, HasHadHighLoad bool
 }
 
 type group struct {
 	id uint64
+	Condition
 	// exclusion says why the group may receive no partition, as in "has no leader"; "" if it may.
-	exclusion string
-	// degradation says, in the same form, why only a drain without another placement may use the group; "" if it is healthy.
-	degradation string
-	isDraining  bool
-	// coreCount is that of the leader.
+	exclusion  string
+	isDraining bool
+	// coreCount is that of the leader. diskBytes is the size of the smallest disk. Each is 0 if unknown.
 	coreCount uint32
+	diskBytes uint64
 	// storeCount includes kept copies, and open and planned moves into the group. An outgoing move does not lower it,
 	// since a source frees its store only after the cutover. maxStoreCount is the leader's limit, or 0 if unknown.
 	storeCount, maxStoreCount uint64
+	inventory                 *bulkmoverpb.GroupInventory
 	partitions                []*partition
-	// load and logicalBytes are the sums over partitions.
-	load         float64
-	logicalBytes uint64
+	// usage, transientLoad and requiredBytes are the sums over partitions.
+	usage         amounts
+	transientLoad float64
+	requiredBytes uint64
+	// target is the group's share of the cluster's usage; zero for a group that takes no part.
+	target amounts
+	// hasUnusableRoom is set if the group is below a limit, and has an obstacle.
+	hasUnusableRoom bool
+	// hasOpenMove is set for both groups of each open move.
+	hasOpenMove bool
+	// outgoingCount and incomingCount count the open and the planned moves.
+	outgoingCount, incomingCount int
+	// awaitsSplit is set for the source of a planned split, and for the groups that are to receive its parts. The plan
+	// leaves them alone from then on, except for further parts.
+	awaitsSplit bool
 	// initial has the figures before the plan.
 	initial GroupState
 }
 
 type partition struct {
-	*bulkmoverpb.Partition
-	load float64
+	Range
+	usage amounts
 	// isMoving is set if the partition has an open or a planned move.
 	isMoving bool
 }
@@ -59,17 +105,35 @@ func (p *partition) getRequiredBytes() uint64 {
 	return bulkmoverpb.GetRequiredDiskBytes(p.StoredBytes, p.LogicalBytes, p.KeyCount)
 }
 
-func newCluster(
-	metric Metric, status *bulkmoverpb.ClusterStatus, partitions []*bulkmoverpb.Partition, loads map[string]float64,
-) *Cluster {
-	c := &Cluster{metric: metric, openMoves: status.Moves, moves: []Move{}, space: diskspace.NewLedger(status.Groups)}
-	groups := map[uint64]*group{}
+func (p *partition) formatLabel() string { return FormatLabel(p.Name, p.Bounds) }
+
+// FormatLabel returns the quoted partition of the range with name, and its bounds unless they are nil.
+func FormatLabel(name string, bounds *bulkmoverpb.RangeBounds) string {
+	label := fmt.Sprintf("partition %q", messagepb.GetPartitionName(name))
+	if bounds != nil {
+		return "range " + bounds.Format() + " of " + label
+	}
+	return label
+}
+
+// NewCluster returns the model of status, whose Moves are the open ones. conditions is by group ID, and can lack any.
+func NewCluster(metric Metric, status *bulkmoverpb.ClusterStatus, ranges []Range, conditions map[uint64]Condition) *Cluster {
+	c := &Cluster{
+		metric: metric, resources: metric.listResources(), openMoves: status.Moves, moves: []Move{},
+		space: diskspace.NewLedger(status.Groups),
+	}
+	groups, diskBytes := map[uint64]*group{}, measureDisks(status.Groups)
 	for _, reported := range status.Groups {
 		if reported.Id == 0 {
 			continue
 		}
-		added := &group{id: reported.Id, exclusion: findExclusion(reported), isDraining: reported.Draining, coreCount: reported.LeaderCoreCount}
-		added.storeCount, added.maxStoreCount = countStores(reported, status.Moves), reported.Inventory.GetMaxStoreCount()
+		added := &group{
+			id: reported.Id, Condition: conditions[reported.Id], isDraining: reported.Draining,
+			coreCount: reported.LeaderCoreCount, diskBytes: diskBytes[reported.Id],
+			storeCount: reported.Inventory.GetStoreCount(), maxStoreCount: reported.Inventory.GetMaxStoreCount(),
+			inventory: reported.Inventory,
+		}
+		added.exclusion = cmp.Or(FindExclusion(reported), added.Restriction)
 		groups[added.id], c.groups = added, append(c.groups, added)
 	}
 	destinations := map[string]uint64{}
@@ -79,34 +143,40 @@ func newCluster(
 		if move.Progress.GetCopiedBytes() == 0 {
 			c.space.Reserve(move.DestinationGroup, move.RequiredDiskBytes)
 		}
-	}
-	for _, listed := range partitions {
-		destination, isMoving := destinations[listed.Name]
-		// A group that was added after status is left out of the plan.
-		if owner := groups[cmp.Or(destination, listed.Group)]; owner != nil {
-			owner.addPartition(&partition{Partition: listed, load: loads[listed.Name], isMoving: isMoving})
+		if source := groups[move.SourceGroup]; source != nil {
+			source.hasOpenMove = true
+			source.outgoingCount++
+		}
+		if destination := groups[move.DestinationGroup]; destination != nil {
+			destination.hasOpenMove = true
+			destination.incomingCount++
+			if destination.inventory.GetIncomingMoveIds()[move.Partition] != move.Id {
+				destination.storeCount++
+			}
 		}
 	}
+	partitions := make([]partition, len(ranges))
+	for index, listed := range ranges {
+		destination, isMoving := destinations[listed.Name]
+		partitions[index] = partition{Range: listed, isMoving: isMoving, usage: amounts{
+			cpuIndex: listed.UsedCores, loadIndex: listed.Load, sizeIndex: float64(listed.LogicalBytes), countIndex: 1,
+		}}
+		// A group that was added after status is left out of the plan.
+		if owner := groups[cmp.Or(destination, listed.Group)]; owner != nil {
+			owner.addPartition(&partitions[index])
+		}
+	}
+	c.setTargets()
 	for _, each := range c.groups {
 		each.initial = each.getState()
 	}
 	return c
 }
 
-// countStores adds to the stores of reported those that openMoves have yet to create there.
-func countStores(reported *bulkmoverpb.GroupStatus, openMoves []*bulkmoverpb.Move) uint64 {
-	storeCount := reported.Inventory.GetStoreCount()
-	for _, move := range openMoves {
-		if move.DestinationGroup == reported.Id && reported.Inventory.GetIncomingMoveIds()[move.Partition] != move.Id {
-			storeCount++
-		}
-	}
-	return storeCount
-}
-
 func (g *group) isAtStoreLimit() bool { return g.maxStoreCount != 0 && g.storeCount >= g.maxStoreCount }
 
-func findExclusion(reported *bulkmoverpb.GroupStatus) string {
+// FindExclusion says why a group may receive no partition, as in "has no leader"; "" if it may.
+func FindExclusion(reported *bulkmoverpb.GroupStatus) string {
 	if reported.Draining {
 		return fmt.Sprintf("is draining (see 'bulkmover group undrain %d')", reported.Id)
 	}
@@ -128,21 +198,22 @@ func (c *Cluster) hasSpaceFor(moved *partition, destination *group) bool {
 
 func (g *group) addPartition(added *partition) {
 	g.partitions = append(g.partitions, added)
-	g.load += added.load
-	g.logicalBytes += added.LogicalBytes
+	g.usage.add(added.usage, 1)
+	g.transientLoad += added.TransientLoad
+	g.requiredBytes += added.getRequiredBytes()
 }
 
 func (g *group) removePartition(removed *partition) {
 	remaining := slices.DeleteFunc(g.partitions, func(each *partition) bool { return each == removed })
 	// Summing again leaves no rounding error in the load of an emptied group.
-	g.partitions, g.load, g.logicalBytes = remaining[:0], 0, 0
+	g.partitions, g.usage, g.transientLoad, g.requiredBytes = remaining[:0], amounts{}, 0, 0
 	for _, each := range remaining {
 		g.addPartition(each)
 	}
 }
 
 func (g *group) getState() GroupState {
-	return GroupState{Load: g.load, LogicalBytes: g.logicalBytes, PartitionCount: len(g.partitions)}
+	return GroupState{Load: g.usage[loadIndex], LogicalBytes: uint64(g.usage[sizeIndex]), PartitionCount: len(g.partitions)}
 }
 
 func (c *Cluster) findGroup(id uint64) (*group, error) {
@@ -170,26 +241,29 @@ func (c *Cluster) addMove(moved *partition, source, destination *group) {
 	moved.isMoving = true
 	source.removePartition(moved)
 	destination.addPartition(moved)
-	destination.storeCount++
+	destination.storeCount, destination.incomingCount, source.outgoingCount = destination.storeCount+1, destination.incomingCount+1, source.outgoingCount+1
 	c.space.Reserve(destination.id, moved.getRequiredBytes())
 	planned := NewMove(moved.Partition, source.id, destination.id)
-	planned.Load = moved.load
+	planned.Load, planned.usedCores = moved.Load, moved.UsedCores
 	c.moves = append(c.moves, planned)
 }
+
+// CountMoves returns the number of moves that are planned so far.
+func (c *Cluster) CountMoves() int { return len(c.moves) }
 
 // undoMove reverts the latest addMove, which had the same arguments.
 func (c *Cluster) undoMove(moved *partition, source, destination *group) {
 	moved.isMoving = false
 	destination.removePartition(moved)
 	source.addPartition(moved)
-	destination.storeCount--
+	destination.storeCount, destination.incomingCount, source.outgoingCount = destination.storeCount-1, destination.incomingCount-1, source.outgoingCount-1
 	c.space.Release(destination.id, moved.getRequiredBytes())
 	c.moves = c.moves[:len(c.moves)-1]
 }
 
 func (c *Cluster) buildPlan(notes []string) *Plan {
 	plan := &Plan{
-		FormatVersion: planFormatVersion, ID: rand.Text(), Metric: c.metric, Moves: c.moves,
+		FormatVersion: planFormatVersion, ID: rand.Text(), Metric: c.metric, Moves: c.moves, Splits: c.splits,
 		Notes: append([]string{}, notes...),
 	}
 	for _, each := range c.groups {
@@ -204,20 +278,13 @@ func (c *Cluster) buildPlan(notes []string) *Plan {
 // describeCPUShortage returns a note if the plan moves traffic into a group whose leader would then have too few cores.
 func (c *Cluster) describeCPUShortage(destination *group) (note string) {
 	receivesTraffic := slices.ContainsFunc(c.moves, func(move Move) bool {
-		return move.DestinationGroup == destination.id && c.usedCores[move.Partition] > 0
+		return move.DestinationGroup == destination.id && move.usedCores > 0
 	})
-	projectedCores := c.sumUsedCores(destination)
+	projectedCores := destination.usage[cpuIndex]
 	if !receivesTraffic || !bulkmoverpb.ExceedsCPUCapacity(projectedCores, destination.coreCount) {
 		return ""
 	}
 	return fmt.Sprintf("Group %d may lack the CPU capacity for the traffic that it receives: "+
 		"its leader would use about %.1f of its %d cores. Add a group, or exclude this one.",
 		destination.id, projectedCores, destination.coreCount)
-}
-
-func (c *Cluster) sumUsedCores(g *group) (usedCores float64) {
-	for _, each := range g.partitions {
-		usedCores += c.usedCores[each.Name]
-	}
-	return usedCores
 }

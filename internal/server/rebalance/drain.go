@@ -10,8 +10,9 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// maxRevisionCount bounds the choices that one search for a drain's placement takes back.
-const maxRevisionCount = 10_000
+// maxRevisionCount bounds the choices that one search for a drain's placement takes back, and maxRevisionCost their
+// product with the number of groups.
+const maxRevisionCount, maxRevisionCost = 10_000, 200_000
 
 // PlanDrain returns a move for each partition of the group with id that is not already leaving it.
 // Loaded partitions go to the least loaded groups, the heaviest first, and idle ones to the emptiest. If they do not fit
@@ -30,23 +31,58 @@ func (c *Cluster) PlanDrain(id uint64) (*Plan, error) {
 	if index := slices.IndexFunc(source.partitions, func(each *partition) bool { return !each.isAvailable() }); index >= 0 {
 		return nil, fmt.Errorf("group %d cannot be drained: %s", id, source.partitions[index].UnavailableReason)
 	}
-	byLoad := slices.SortedStableFunc(slices.Values(source.partitions), func(a, b *partition) int {
-		return cmp.Or(cmp.Compare(b.load, a.load), cmp.Compare(b.LogicalBytes, a.LogicalBytes))
+	if err := c.addDrainMoves(source, source.partitions, math.MaxInt); err != nil {
+		return nil, err
+	}
+	return c.buildPlan(c.describeDegradedDestinations()), nil
+}
+
+// AddDrainMoves adds up to maxMoveCount moves out of the draining group with id to the plan that PlanBalance returns.
+// It returns a note if something has to stay.
+func (c *Cluster) AddDrainMoves(id uint64, maxMoveCount int) (note string) {
+	source, err := c.findGroup(id)
+	if err != nil || len(source.partitions) == 0 || maxMoveCount <= 0 {
+		return ""
+	}
+	if source.Restriction != "" {
+		return fmt.Sprintf("Group %d is draining, but it %s.", id, source.Restriction)
+	}
+	movable := slices.DeleteFunc(slices.Clone(source.partitions), func(each *partition) bool {
+		if each.Restriction != "" {
+			note = fmt.Sprintf("Group %d is draining, but %s %s.", id, each.formatLabel(), each.Restriction)
+		}
+		return each.Restriction != "" || each.isMoving || !each.isAvailable()
 	})
+	firstIndex := len(c.moves)
+	if err := c.addDrainMoves(source, movable, maxMoveCount); err != nil {
+		return capitalize(err.Error()) + "."
+	}
+	for index := firstIndex; index < len(c.moves); index++ {
+		c.moves[index].Reason = fmt.Sprintf("group %d is draining", id)
+	}
+	return note
+}
+
+// addDrainMoves adds a move for each of the maxMoveCount most loaded of partitions, or else for none.
+func (c *Cluster) addDrainMoves(source *group, partitions []*partition, maxMoveCount int) (err error) {
+	byLoad := slices.SortedStableFunc(slices.Values(partitions), func(a, b *partition) int {
+		return cmp.Or(cmp.Compare(b.Load, a.Load), cmp.Compare(b.LogicalBytes, a.LogicalBytes))
+	})[:min(len(partitions), maxMoveCount)]
 	bySize := slices.SortedStableFunc(slices.Values(byLoad), func(a, b *partition) int {
 		return cmp.Compare(b.getRequiredBytes(), a.getRequiredBytes())
 	})
 	for _, allowsDegraded := range []bool{false, true} {
 		spread := &placement{Cluster: c, source: source, allowsDegraded: allowsDegraded, getCost: c.newSpreadingCost()}
 		packed := &placement{
-			Cluster: c, source: source, allowsDegraded: allowsDegraded, getCost: c.getPackingCost, revisionCount: maxRevisionCount,
+			Cluster: c, source: source, allowsDegraded: allowsDegraded, getCost: c.getPackingCost,
+			revisionCount: min(maxRevisionCount, maxRevisionCost/len(c.groups)),
 		}
 		if spread.placePartitions(byLoad) || packed.placePartitions(bySize) {
-			return c.buildPlan(c.describeDegradedDestinations()), nil
+			return nil
 		}
 		err = spread.firstFailure
 	}
-	return nil, err
+	return err
 }
 
 // placement is one depth-first search for the destinations of a drain.
@@ -69,7 +105,7 @@ func (p *placement) placePartitions(partitions []*partition) bool {
 	moved, costs := partitions[0], map[*group]float64{}
 	var destinations []*group
 	for _, each := range p.groups {
-		if (p.allowsDegraded || each.degradation == "") && p.canReceive(each, moved) {
+		if (p.allowsDegraded || each.Degradation == "") && p.canReceive(each, moved) {
 			destinations, costs[each] = append(destinations, each), p.getCost(moved, each)
 		}
 	}
@@ -93,7 +129,7 @@ func (p *placement) placePartitions(partitions []*partition) bool {
 // getFullness returns the share of the space for partitions that g uses.
 func (c *Cluster) getFullness(g *group) float64 {
 	space, _ := c.space.GetSpace(g.id)
-	return float64(g.logicalBytes) / max(float64(g.logicalBytes)+float64(space.AvailableBytes), 1)
+	return g.usage[sizeIndex] / max(g.usage[sizeIndex]+float64(space.AvailableBytes), 1)
 }
 
 // newSpreadingCost returns a placement.getCost that is a group's load. For an idle partition it is the sum of the group's
@@ -104,8 +140,8 @@ func (c *Cluster) newSpreadingCost() func(*partition, *group) float64 {
 		totalFullness, totalCount = totalFullness+c.getFullness(each), totalCount+len(each.partitions)
 	}
 	return func(moved *partition, destination *group) float64 {
-		if moved.load > 0 {
-			return destination.load
+		if moved.Load > 0 {
+			return destination.usage[loadIndex] + destination.transientLoad
 		}
 		return c.getFullness(destination)/totalFullness + float64(len(destination.partitions))/float64(totalCount)
 	}
@@ -119,8 +155,8 @@ func (c *Cluster) getPackingCost(_ *partition, destination *group) float64 {
 
 func (c *Cluster) describeDegradedDestinations() (notes []string) {
 	for _, each := range c.groups {
-		if each.degradation != "" && slices.ContainsFunc(c.moves, func(move Move) bool { return move.DestinationGroup == each.id }) {
-			notes = append(notes, fmt.Sprintf("Group %d %s, but the partitions fit nowhere else.", each.id, each.degradation))
+		if each.Degradation != "" && slices.ContainsFunc(c.moves, func(move Move) bool { return move.DestinationGroup == each.id }) {
+			notes = append(notes, fmt.Sprintf("Group %d %s, but the partitions fit nowhere else.", each.id, each.Degradation))
 		}
 	}
 	return notes

@@ -22,15 +22,17 @@ const (
 	Writes    Metric = "writes"
 	Bandwidth Metric = "bandwidth"
 	Size      Metric = "size"
+	// All is Requests. A plan by it also evens out the CPU use, the disks' fullness and the partition counts.
+	All Metric = "all"
 )
 
 // Set implements pflag.Value.
 func (m *Metric) Set(text string) error {
 	switch *m = Metric(text); *m {
-	case Requests, Writes, Bandwidth, Size:
+	case Requests, Writes, Bandwidth, Size, All:
 		return nil
 	}
-	return fmt.Errorf("the metrics are %s, %s, %s and %s", Requests, Writes, Bandwidth, Size)
+	return fmt.Errorf("the metrics are %s, %s, %s and %s; a plan can also weigh %s resources", Requests, Writes, Bandwidth, Size, All)
 }
 
 func (m *Metric) String() string { return string(*m) }
@@ -77,6 +79,8 @@ func (m Metric) FormatValue(value float64) string {
 		return textformat.FormatByteRate(value)
 	case Size:
 		return humanize.Bytes(uint64(value))
+	case All:
+		return Requests.FormatValue(value)
 	default:
 		return fmt.Sprintf("%.0f %s/s", value, string(m))
 	}

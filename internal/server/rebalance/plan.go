@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/strictjson"
 )
 
@@ -28,6 +30,8 @@ type Plan struct {
 	Groups []GroupProjection `json:"groups"`
 	// Notes say why a group stays above the mean.
 	Notes []string `json:"notes"`
+	// Splits is empty unless a Range.IsSplittable.
+	Splits []Split `json:"-"`
 }
 
 // Move is one proposed move.
@@ -43,7 +47,15 @@ type Move struct {
 	DestinationGroup uint64  `json:"destination_group"`
 	Load             float64 `json:"load"`
 	LogicalBytes     uint64  `json:"logical_bytes"`
+	// Reason is set only for the metric All. It has the form "group 3 is draining".
+	Reason string `json:"reason,omitempty"`
+
+	usedCores float64
+	bounds    *bulkmoverpb.RangeBounds
 }
+
+// GetBounds returns nil if the partition is not split, or the plan was read from a file.
+func (m Move) GetBounds() *bulkmoverpb.RangeBounds { return m.bounds }
 
 // NewMove returns the move of moved, which is a range or a partition that is not split, without its load.
 func NewMove(moved *bulkmoverpb.Partition, sourceID, destinationID uint64) Move {
@@ -52,9 +64,17 @@ func NewMove(moved *bulkmoverpb.Partition, sourceID, destinationID uint64) Move 
 		SourceGroup: sourceID, DestinationGroup: destinationID, LogicalBytes: moved.LogicalBytes,
 	}
 	if moved.Bounds != nil {
-		move.Range = moved.Bounds.Format()
+		move.Range, move.bounds = moved.Bounds.Format(), moved.Bounds
 	}
 	return move
+}
+
+// NewRequest returns the request that starts m, and is refused if the partition has changed since the plan.
+func (m Move) NewRequest(options *bulkmoverpb.MoveOptions) *bulkmoverpb.StartMoveRequest {
+	return &bulkmoverpb.StartMoveRequest{
+		Partition: m.Partition, DestinationGroup: m.DestinationGroup, Options: options,
+		ExpectedCreationId: m.CreationID, ExpectedSourceGroup: m.SourceGroup, ExpectedEpoch: m.Epoch,
+	}
 }
 
 // GroupProjection is a group before and after the plan. Both count the open moves as completed.
@@ -135,11 +155,8 @@ func (p *Plan) Start(
 	}
 	requests := make([]*bulkmoverpb.StartMoveRequest, len(p.Moves))
 	for index, planned := range p.Moves {
-		requests[index] = &bulkmoverpb.StartMoveRequest{
-			Partition: planned.Partition, DestinationGroup: planned.DestinationGroup, Options: options,
-			RequestId:          p.ID + "/" + planned.Partition,
-			ExpectedCreationId: planned.CreationID, ExpectedSourceGroup: planned.SourceGroup, ExpectedEpoch: planned.Epoch,
-		}
+		requests[index] = planned.NewRequest(options)
+		requests[index].RequestId = p.ID + "/" + planned.Partition
 		check := proto.CloneOf(requests[index])
 		check.DryRun = true
 		checked, err := admin.StartMove(ctx, check)
@@ -147,17 +164,38 @@ func (p *Plan) Start(
 			err = fmt.Errorf("group %d is draining", planned.DestinationGroup)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("no move was started, because partition %q cannot move: %w", planned.Partition, err)
+			return nil, &StartError{planned, fmt.Errorf("no move was started, because partition %q cannot move: %w", planned.Partition, err)}
 		}
 	}
 	var started []*bulkmoverpb.Move
-	for _, request := range requests {
+	for index, request := range requests {
 		move, err := admin.StartMove(ctx, request)
 		if err != nil {
-			return started, fmt.Errorf("%d of %d moves were started; the move of partition %q failed: %w",
-				len(started), len(requests), request.Partition, err)
+			return started, &StartError{p.Moves[index], fmt.Errorf("%d of %d moves were started; the move of partition %q failed: %w",
+				len(started), len(requests), request.Partition, err)}
 		}
 		started = append(started, move)
 	}
 	return started, nil
+}
+
+// StartError is the failure of one move of a plan.
+type StartError struct {
+	move Move
+	error
+}
+
+func (e *StartError) Unwrap() error { return e.error }
+
+// IsRangeChanged reports whether the move was refused, and its partition no longer has the planned range, as after a
+// merge or a split. A new plan can then succeed.
+func (e *StartError) IsRangeChanged(ctx context.Context, admin bulkmoverpb.AdminClient) bool {
+	if refusal := bulkmoverpb.GetRefusal(e.error); refusal == nil || refusal.IsRetryable() {
+		return false
+	}
+	partition, err := admin.GetPartition(ctx, &bulkmoverpb.PartitionRequest{Name: messagepb.GetPartitionName(e.move.Partition)})
+	return err == nil && partition.CreationId == e.move.CreationID &&
+		!slices.ContainsFunc(messagepb.FlattenRanges(partition), func(part *bulkmoverpb.Partition) bool {
+			return part.Name == e.move.Partition && part.Epoch == e.move.Epoch
+		})
 }

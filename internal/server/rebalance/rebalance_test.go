@@ -18,9 +18,9 @@ const partitionBytes = 1000
 
 // layout describes a cluster. The partition at index P of group G is named "G.P".
 type layout struct {
-	status     *bulkmoverpb.ClusterStatus
-	partitions []*bulkmoverpb.Partition
-	loads      map[string]float64
+	status           *bulkmoverpb.ClusterStatus
+	partitions       []*bulkmoverpb.Partition
+	loads, usedCores map[string]float64
 }
 
 func newLayout(groupLoads ...[]float64) *layout {
@@ -44,7 +44,14 @@ func newLayout(groupLoads ...[]float64) *layout {
 }
 
 func (l *layout) buildCluster() *Cluster {
-	return newCluster(Requests, l.status, l.partitions, l.loads)
+	return NewCluster(Requests, l.status, l.listRanges(), nil)
+}
+
+func (l *layout) listRanges() (ranges []Range) {
+	for _, each := range l.partitions {
+		ranges = append(ranges, Range{Partition: each, Load: l.loads[each.Name], UsedCores: l.usedCores[each.Name]})
+	}
+	return ranges
 }
 
 func formatMoves(plan *Plan) string {

@@ -1,19 +1,14 @@
 package rebalance
 
 import (
-	"fmt"
-	"slices"
+	"math"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-const (
-	// A reported load covers a LoadInterval that has ended up to one LoadInterval ago. It is complete only if the same
-	// node has served the partition at the settlingSampleCount samples before it.
-	settlingSampleCount = 2
-	// A group is slow if its latency exceeds both minSlowLatencyMs and slowLatencyFactor times the median group's.
-	minSlowLatencyMs, slowLatencyFactor = 100, 4
-)
+// A reported load covers a LoadInterval that has ended up to one LoadInterval ago. It is complete only if the same
+// node has served the partition at the settlingSampleCount samples before it.
+const settlingSampleCount = 2
 
 // Window accumulates samples of a cluster, which are one LoadInterval apart. It has no clock and does no I/O.
 type Window struct {
@@ -22,7 +17,7 @@ type Window struct {
 	status     *bulkmoverpb.ClusterStatus
 	ranges     []*bulkmoverpb.Partition
 	partitions map[string]*partitionSamples
-	groups     map[uint64]*groupSamples
+	health     *Health
 }
 
 // usage is the load of a partition by the metric, and its CPU use.
@@ -40,26 +35,17 @@ type partitionSamples struct {
 	completeCount int
 }
 
-type groupSamples struct {
-	hadOutage bool
-	// latenciesMs and usedCores have an element for each sample with a leader.
-	latenciesMs, usedCores []float64
-}
-
 // NewWindow returns a Window without samples.
 func NewWindow(metric Metric) *Window {
-	return &Window{metric: metric, partitions: map[string]*partitionSamples{}, groups: map[uint64]*groupSamples{}}
+	return &Window{metric: metric, partitions: map[string]*partitionSamples{}, health: NewHealth(math.MaxInt)}
 }
 
 // AddSample takes each range, or partition that is not split. Nobody may modify the arguments afterwards.
 func (w *Window) AddSample(status *bulkmoverpb.ClusterStatus, ranges []*bulkmoverpb.Partition) {
 	w.status, w.ranges = status, ranges
+	w.health.AddSample(status.Groups)
 	leaderIDs := map[uint64]uint64{}
 	for _, reported := range status.Groups {
-		if w.groups[reported.Id] == nil {
-			w.groups[reported.Id] = &groupSamples{}
-		}
-		w.groups[reported.Id].addSample(reported)
 		leaderIDs[reported.Id] = reported.LeaderNodeId
 	}
 	for _, listed := range ranges {
@@ -92,60 +78,12 @@ func (p *partitionSamples) getMean() usage {
 	return usage{p.sum.load / float64(p.completeCount), p.sum.usedCores / float64(p.completeCount)}
 }
 
-func (g *groupSamples) addSample(reported *bulkmoverpb.GroupStatus) {
-	if reported.LeaderNodeId == 0 {
-		g.hadOutage = true
-		return
-	}
-	latencyMs := max(reported.Load.GetReadP99Ms(), reported.Load.GetWriteP99Ms())
-	for _, node := range reported.Nodes {
-		if node.Id == reported.LeaderNodeId {
-			latencyMs = max(latencyMs, node.DelayMs) // A leader that completes no request has no p99.
-		}
-	}
-	g.latenciesMs, g.usedCores = append(g.latenciesMs, latencyMs), append(g.usedCores, reported.Load.GetUsedCores())
-}
-
-// getMedian returns the lower of two middle values, and 0 for none.
-func getMedian(values []float64) float64 {
-	if len(values) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(values))[(len(values)-1)/2]
-}
-
 // BuildCluster returns the cluster at the latest sample, with each partition's mean load. It requires a sample.
 func (w *Window) BuildCluster() *Cluster {
-	loads, usedCores := map[string]float64{}, map[string]float64{}
-	for _, listed := range w.ranges {
+	ranges := make([]Range, len(w.ranges))
+	for index, listed := range w.ranges {
 		mean := w.partitions[listed.Name].getMean()
-		loads[listed.Name], usedCores[listed.Name] = mean.load, mean.usedCores
+		ranges[index] = Range{Partition: listed, Load: mean.load, UsedCores: mean.usedCores}
 	}
-	c := newCluster(w.metric, w.status, w.ranges, loads)
-	c.usedCores = usedCores
-	var latenciesMs []float64
-	for _, each := range c.groups {
-		if samples := w.groups[each.id]; len(samples.latenciesMs) > 0 {
-			latenciesMs = append(latenciesMs, getMedian(samples.latenciesMs))
-		}
-	}
-	maxLatencyMs := max(minSlowLatencyMs, slowLatencyFactor*getMedian(latenciesMs))
-	for _, each := range c.groups {
-		each.degradation = w.groups[each.id].findDegradation(maxLatencyMs, each.coreCount)
-	}
-	return c
-}
-
-// findDegradation returns group.degradation. Such a group completes fewer requests than its clients would send, so its
-// measured load is too low.
-func (g *groupSamples) findDegradation(maxLatencyMs float64, coreCount uint32) string {
-	switch latencyMs, usedCores := getMedian(g.latenciesMs), getMedian(g.usedCores); {
-	case g.hadOutage:
-		return "had no leader during part of the measurement"
-	case latencyMs > maxLatencyMs:
-		return fmt.Sprintf("is slow, with a latency of %.0f ms", latencyMs)
-	case bulkmoverpb.ExceedsCPUCapacity(usedCores, coreCount):
-		return fmt.Sprintf("is saturated: its leader uses %.1f of its %d cores", usedCores, coreCount)
-	}
-	return ""
+	return NewCluster(w.metric, w.status, ranges, w.health.ListConditions())
 }

@@ -49,7 +49,7 @@ func TestIncompleteSamplesDoNotLowerTheLoad(t *testing.T) {
 			}
 		},
 	} {
-		if load := measureLayout(newLayout([]float64{300}), edit).groups[0].load; load != 300 {
+		if load := measureLayout(newLayout([]float64{300}), edit).groups[0].initial.Load; load != 300 {
 			t.Errorf("if %s, the load is %v; expected 300", name, load)
 		}
 	}
@@ -84,8 +84,8 @@ func TestDegradedGroupIsOnlyTheLastResortOfADrain(t *testing.T) {
 func TestPlanLeavesNoDestinationShorterOfCoresThanItsSource(t *testing.T) {
 	l := newLayout([]float64{500, 500}, nil, []float64{100})
 	l.status.Groups[1].LeaderCoreCount, l.status.Groups[2].LeaderCoreCount, l.status.Groups[3].LeaderCoreCount = 8, 2, 8
+	l.usedCores = map[string]float64{"1.0": 3, "1.1": 3}
 	cluster := l.buildCluster()
-	cluster.usedCores = map[string]float64{"1.0": 3, "1.1": 3}
 	if moves := formatMoves(cluster.PlanBalance(1)); moves != "1.0>3" {
 		t.Errorf("the plan is %q; expected 1.0>3", moves)
 	}
@@ -118,7 +118,7 @@ func TestDrainFindsAPlacementThatFits(t *testing.T) {
 		}
 		for _, each := range l.partitions {
 			each.StoredBytes, l.loads[each.Name] = 1e6+random.Uint64N(1e8), float64(random.IntN(3))
-			l.status.Groups[2+random.IntN(3)].Nodes[0].AvailableDiskBytes += (&partition{Partition: each}).getRequiredBytes()
+			l.status.Groups[2+random.IntN(3)].Nodes[0].AvailableDiskBytes += (&partition{Range: Range{Partition: each}}).getRequiredBytes()
 		}
 		if plan, err := l.buildCluster().PlanDrain(1); err != nil || len(plan.Moves) != len(l.partitions) {
 			t.Fatalf("seed %d: the plan is %+v (error: %v); expected %d moves", seed, plan, err, len(l.partitions))

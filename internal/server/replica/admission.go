@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -130,7 +131,10 @@ func (r *Replica) tryAdmission(ctx context.Context) (waitReason string, err erro
 		if err = r.saveMetadata(); err != nil {
 			break
 		}
-		if refusal := r.requestJoin(ctx); refusal != nil {
+		refusal := r.requestJoin(ctx)
+		if r.config.IsAnnounced && bulkmoverpb.GetRefusal(refusal).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+			return "", ErrRemoved
+		} else if refusal != nil {
 			waitReason, err = "the group has not admitted this node: "+refusal.Error(), notify.Sleep(ctx, joinInterval)
 		}
 	}
@@ -180,6 +184,7 @@ func (r *Replica) runAdmissionChecks(ctx context.Context) error {
 		if _, err := r.advanceAdmission(leaderlessDuration); err != nil {
 			return err
 		}
+		r.recordZones()
 		metadata := r.peers.getMetadata()
 		if time.Since(savedAt) >= metadataSaveInterval && !proto.Equal(metadata, saved) {
 			if err := r.saveMetadata(); err != nil {

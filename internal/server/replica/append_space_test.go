@@ -10,7 +10,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// See journal/bug-large-append-ends-full-follower.md.
+// See journal/bugs/disk-space.md#large-append-ends-full-follower.
 func TestFollowerAcceptsNoMoreAppendsThanItsFreeSpace(t *testing.T) {
 	t.Parallel()
 	data, err := encodeEntry(&clusterpb.Command{Kind: &clusterpb.Command_Write{

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,10 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 	for index, entry := range entries {
 		next := &decoded[index]
 		next.Entry = entry
+		if next.header, next.command = l.findProposedWrite(entry); next.command != nil {
+			l.activity.MarkActive()
+			continue
+		}
 		if next.header, next.command, next.configurationChange, err = decodeRaftEntry(entry); err != nil {
 			return fmt.Errorf("apply log index %d: %w", entry.GetIndex(), err)
 		}
@@ -49,6 +54,17 @@ func (l *loop) applyEntries(entries []*raftpb.Entry) (err error) {
 		decoded = decoded[count:]
 	}
 	return nil
+}
+
+// findProposedWrite returns the command of entry without decoding it, if that is a write of this replica. Otherwise it is nil.
+func (l *loop) findProposedWrite(entry *raftpb.Entry) (entryHeader, *clusterpb.Command) {
+	if data := entry.GetData(); len(l.pending) > 0 && len(data) >= entryHeaderBytes {
+		header := decodeEntryHeader(data)
+		if proposed := l.pending[header.proposalID]; proposed != nil && proposed.write != nil && bytes.Equal(proposed.data, data) {
+			return header, proposed.write
+		}
+	}
+	return entryHeader{}, nil
 }
 
 // applyBatch applies entries of one term, of which only the last may be no write. It reports whether that is an

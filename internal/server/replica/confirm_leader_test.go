@@ -10,7 +10,7 @@ func TestFormerLeaderIsNotConfirmedByItsSuccessor(t *testing.T) {
 	go func() { result <- r.ConfirmLeader(t.Context()) }()
 	<-r.reads.wake
 	r.leadership.Store(&Leadership{NodeID: 2, Term: 3})
-	r.reads.take().complete(nil)
+	r.reads.take(0).complete(nil)
 	if <-result == nil {
 		t.Error("ConfirmLeader succeeded on a follower")
 	}

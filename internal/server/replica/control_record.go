@@ -89,6 +89,10 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			if isChecked && request.IsLogUnproven && evidence.Metadata.Fence == nil && summary.inventory != nil {
 				request.HighestOperationId, request.LatestOrigin = &summary.inventory.HighestOperationId, summary.inventory.LatestOrigin
 			}
+		} else if evidence.Control.HasCallEnded && evidence.Control.Progress == nil && !r.IsRunning() {
+			// A control group with empty records answers only once the registry shows that the node is not an earlier one's.
+			summary = r.summarizeLog(summary)
+			request.LogEnd, request.Registry, request.RegistryDigest = summary.end, summary.registry, summary.inventory.GetRegistryDigest()
 		}
 		ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
 		defer cancel()
@@ -100,6 +104,9 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			}
 		}
 		r.peers.recordControlAnswer(progress, request.Incarnation)
+		if evidence.Phase == admission.PhaseExcluded {
+			r.exchangeWithUnknownVoters(ctx, progress)
+		}
 		return nil
 	})
 }

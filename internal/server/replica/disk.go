@@ -42,7 +42,7 @@ func (r *Replica) getMinFreeBytes() minFreeBytes {
 }
 
 type diskSpace struct {
-	freeBytes, marginBytes uint64
+	totalBytes, freeBytes, marginBytes uint64
 	// reservedBytes is the unused part of the reservations of incoming moves.
 	reservedBytes uint64
 	// availableBytes is freeBytes less marginBytes and reservedBytes.
@@ -60,6 +60,7 @@ func (r *Replica) measureDisk() error {
 		return fmt.Errorf("measure the free space of %s: %w", r.config.Directory, err)
 	}
 	space := &diskSpace{
+		totalBytes:  usage.TotalBytes,
 		freeBytes:   usage.AvailBytes,
 		marginBytes: min(max(usage.TotalBytes/marginDivisor, minMarginBytes), maxMarginBytes),
 	}

@@ -44,6 +44,10 @@ func setEntryHeader(data []byte, header entryHeader) {
 	binary.BigEndian.PutUint64(data[9:], header.proposalID)
 }
 
+func decodeEntryHeader(data []byte) entryHeader {
+	return entryHeader{term: binary.BigEndian.Uint64(data[1:]), proposalID: binary.BigEndian.Uint64(data[9:])}
+}
+
 func decodeEntry(data []byte) (entryHeader, *clusterpb.Command, error) {
 	if len(data) < entryHeaderBytes {
 		return entryHeader{}, nil, fmt.Errorf("log entry is %d bytes; its header alone is %d",
@@ -54,7 +58,7 @@ func decodeEntry(data []byte) (entryHeader, *clusterpb.Command, error) {
 			version, clusterpb.MaxClusterVersion)
 	}
 	command := &clusterpb.Command{}
-	header := entryHeader{term: binary.BigEndian.Uint64(data[1:]), proposalID: binary.BigEndian.Uint64(data[9:])}
+	header := decodeEntryHeader(data)
 	if err := proto.Unmarshal(data[entryHeaderBytes:], command); err != nil {
 		return header, command, err
 	}

@@ -42,7 +42,7 @@ func startLogEntryServer(t *testing.T, r *Replica, nodeID uint64) (address strin
 	return listener.Addr().String()
 }
 
-// See journal/bug-longest-log-blocks-election.md.
+// See journal/bugs/old-disks.md#longest-log-blocks-election.
 func TestKnownIssueLogThatConflictsWithTheVoteFloorCannotBeElected(t *testing.T) {
 	longest, _ := newTestReplica(t, newVoters(3))
 	requireNoError(t, longest.log.Append(nil, []*raftpb.Entry{
@@ -75,7 +75,7 @@ func TestKnownIssueLogThatConflictsWithTheVoteFloorCannotBeElected(t *testing.T)
 	knownissue.ExpectFailure(t, violation)
 }
 
-// Node 1 has a full disk, node 2 leads, and node 3 is down. See journal/bug-uncommitted-write-blocks-drop.md.
+// Node 1 has a full disk, node 2 leads, and node 3 is down. See journal/bugs/disk-space.md#uncommitted-write-blocks-drop.
 func TestKnownIssueUncommittedWriteBlocksADropOnFullDisksWhileANodeIsDown(t *testing.T) {
 	r, fs := newTestReplica(t, newVoters(3))
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: minFreeBytesForAppends / 2})

@@ -18,14 +18,8 @@ func (r *Replica) runLeaderTasks(ctx context.Context) error {
 		if !r.GetLeadership().IsLeader {
 			return nil
 		}
-		// Every step below is tried again at the next interval if it is refused.
 		for _, member := range r.GetMembers() {
-			switch {
-			case !member.Voter && member.ReplicaId != 0 && r.isCaughtUp(member):
-				_ = r.changeMember(ctx, clusterpb.ChangeMember_ACTION_PROMOTE, member, 0)
-			case member.Voter && member.ReplacesNodeId != 0:
-				_ = r.RemoveMember(ctx, member.ReplacesNodeId, 0)
-			}
+			r.advanceMember(ctx, member)
 		}
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -22,6 +23,23 @@ const (
 
 func (r *Replica) getLogCapBytes() uint64 {
 	return max(LogCapFactor*r.config.LogRetentionBytes, r.raisedLogCapBytes.Load())
+}
+
+// IsTransferCommand reports whether command fills an incoming store. A mover repeats such commands without a limit, so
+// they are refused at the log's cap, as writes are. The commands that end a move are not.
+func IsTransferCommand(command *clusterpb.Command) bool {
+	return command.GetIngest() != nil || command.GetBeginIncoming() != nil
+}
+
+// checkLogCap refuses a command while the log and pendingBytes together exceed the cap.
+func (r *Replica) checkLogCap(pendingBytes uint64) error {
+	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+pendingBytes > r.getLogCapBytes() {
+		return bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
+			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has "+
+				"flushed every partition",
+			r.config.Group, logBytes, pendingBytes)
+	}
+	return nil
 }
 
 // enforceLogCap raises the log's cap while the log cannot be truncated, and aborts the incoming moves that cause

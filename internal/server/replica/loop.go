@@ -54,9 +54,10 @@ type loop struct {
 	// lastID is the last ID given to a proposal or a read. It starts at a random value, so that the
 	// results of other processes do not match.
 	lastID uint64
-	// unproposed holds the proposals received in this iteration, and pending those in the log.
-	unproposed []*proposal
-	pending    map[uint64]*proposal
+	// unproposed holds the proposals that wait for their batch, and pending those in the log.
+	unproposed        []*proposal
+	hasUrgentProposal bool
+	pending           map[uint64]*proposal
 	// readBatches holds the reads that wait for their index or for the catalog to reach it.
 	readBatches []*readBatch
 	flow        flowControl
@@ -106,6 +107,10 @@ func (l *loop) run(ctx context.Context) (err error) {
 			if err := l.handleReady(l.raw.Ready()); err != nil {
 				return err
 			}
+			// The entries that have applied are no longer pending.
+			if l.isProposalBatchDue() {
+				l.submitProposals()
+			}
 			l.startReadBatch()
 		}
 		l.sendReadIndexResponses()
@@ -124,7 +129,7 @@ func (l *loop) run(ctx context.Context) (err error) {
 		case chunk := <-l.backlog.completed:
 			err = l.completeBacklogRead(chunk)
 		case received := <-l.proposals:
-			l.unproposed = append(l.unproposed, received)
+			l.addProposal(received)
 		case request := <-l.requests:
 			request(l)
 		case <-l.reads.wake:
@@ -151,9 +156,11 @@ func (l *loop) run(ctx context.Context) (err error) {
 			return err
 		}
 		for count := len(l.proposals); count > 0; count-- {
-			l.unproposed = append(l.unproposed, <-l.proposals)
+			l.addProposal(<-l.proposals)
 		}
-		l.submitProposals()
+		if isTickDue || l.isProposalBatchDue() {
+			l.submitProposals()
+		}
 		l.startReadBatch()
 	}
 }

@@ -44,6 +44,9 @@ func (r *Replica) Join(ctx context.Context, nodeID, replicaID uint64, storeIDs [
 	if r.peers.getStatus(joining) == nil {
 		return bulkmoverpb.NewUnavailable("the node at %s has not reported replica ID %x", member.Address, replicaID)
 	}
+	if err := r.checkJoiningZone(member); err != nil {
+		return err
+	}
 	if member.ReplicaId != 0 {
 		if err := r.checkJoinAbandonsNoStore(nodeID, storeIDs); err != nil {
 			r.joinWarning.Do(func() { r.logger.Warn("a node may not join the group yet", "reason", err) })
@@ -72,19 +75,22 @@ func (r *Replica) checkJoinAbandonsNoStore(nodeID uint64, storeIDs []uint64) err
 }
 
 // RemoveMember removes a node from the group. A leader that is to be removed hands over first, and
-// refuses so that the caller asks the new leader. sequenceNumber is that of the operator's request, or 0.
-func (r *Replica) RemoveMember(ctx context.Context, nodeID, sequenceNumber uint64) error {
-	member, err := r.findMemberAsLeader(ctx, nodeID)
+// refuses so that the caller asks the new leader.
+func (r *Replica) RemoveMember(ctx context.Context, request *bulkmoverpb.RemoveNodeRequest) error {
+	member, err := r.findMemberAsLeader(ctx, request.NodeId)
 	if err != nil || member == nil {
 		return err
 	}
-	if nodeID == r.config.NodeID {
+	if request.RequiresLearner && member.Voter {
+		return bulkmoverpb.NewInvalid("node %d has become a voter", member.NodeId)
+	}
+	if member.NodeId == r.config.NodeID {
 		if err := r.TransferLeader(ctx, 0); err != nil {
 			return err
 		}
 		return r.NewNotLeaderError()
 	}
-	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, member, sequenceNumber)
+	return r.changeMember(ctx, clusterpb.ChangeMember_ACTION_REMOVE_MEMBER, member, request.SequenceNumber)
 }
 
 // changeMember makes one configuration change. If it changes the voters, a majority of the new ones must follow the
@@ -98,6 +104,12 @@ func (r *Replica) changeMember(
 	leader := r.GetLeadership()
 	if !leader.IsLeader || !r.IsCatalogCurrent() {
 		return r.NewNotLeaderError()
+	}
+	if present := catalog.FindMember(r.GetMembers(), member.NodeId); present != nil && present.Voter && !member.Voter {
+		return bulkmoverpb.NewUnavailable("node %d has just become a voter", member.NodeId)
+	}
+	if err := r.checkNoNeededVoterStops(); err != nil {
+		return err
 	}
 	command := &clusterpb.Command{Kind: &clusterpb.Command_ChangeMember{
 		ChangeMember: &clusterpb.ChangeMember{

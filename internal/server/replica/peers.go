@@ -33,6 +33,8 @@ type peer struct {
 	// status is the latest answer; nil until there is one.
 	status     *clusterpb.ReplicaStatus
 	answeredAt time.Time
+	// failingSince is the end of the first exchange that has failed since; zero if none has.
+	failingSince time.Time
 	// isLive is true if the latest exchange was answered, and hasEnded once any exchange has ended.
 	isLive, hasEnded bool
 	isExchanging     bool
@@ -233,8 +235,20 @@ func (p *peerSet) run(ctx context.Context, getStatus func() *clusterpb.ReplicaSt
 			}
 			p.mutex.Unlock()
 		}
+		p.forgetFormerMembers()
 		return nil
 	})
+}
+
+// forgetFormerMembers restarts the outage of a node that has left, because a spare can join again with the same ID.
+func (p *peerSet) forgetFormerMembers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for nodeID, known := range p.peers {
+		if catalog.FindMember(p.metadata.Members, nodeID) == nil {
+			known.failingSince = time.Time{}
+		}
+	}
 }
 
 func (p *peerSet) exchange(
@@ -258,7 +272,8 @@ func (p *peerSet) exchange(
 	known.isCaughtUp = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 &&
 		answer.Node.GetAppliedIndex() >= known.previousIndex
 	known.previousIndex, known.roundTrip = own.AppliedIndex, time.Since(known.startedAt)
-	if err == nil {
+	if known.failingSince = cmp.Or(known.failingSince, time.Now()); err == nil {
+		known.failingSince = time.Time{}
 		known.earlierIndex = cmp.Or(known.status, answer).AppliedIndex
 		known.status, known.answeredAt, known.lastError = answer, time.Now(), ""
 	} else if code := status.Code(err); known.lastError != err.Error() &&
@@ -353,6 +368,7 @@ func (r *Replica) ExchangeStatus(other *clusterpb.ReplicaStatus) (*clusterpb.Rep
 	}
 	r.observeRollback(other)
 	answer := r.GetStatus()
+	answer.IsChangingMembers = r.observeShutdown(other)
 	answer.HeldToken = r.exchangeToken(other)
 	return answer, nil
 }

@@ -25,6 +25,11 @@ const (
 	// the outcome. These bound the wait; leaderlessTimeoutFactor counts election timeouts.
 	proposalTimeout         = 30 * time.Second
 	leaderlessTimeoutFactor = 8
+	// Writes wait until they amount to 1/proposalBatchDivisor of the proposals in the log, so about that many batches are in
+	// flight. Each would otherwise get its own messages and its own append. See journal/request-cost.md.
+	proposalBatchDivisor = 8
+	// A write over maxBatchedWriteBytes is worth its own messages.
+	maxBatchedWriteBytes = 4 << 10
 )
 
 // Neither error has a Refusal detail: the command may have applied, or may still apply.
@@ -36,6 +41,8 @@ var (
 
 type proposal struct {
 	data []byte
+	// write is the command in data if that is a client's write, and otherwise nil. Nobody may modify it.
+	write *clusterpb.Command
 	// configurationChange is set for a ChangeMember command.
 	configurationChange *raftpb.ConfChangeSingle
 	// term is the only term in which the proposal may be made.
@@ -70,7 +77,7 @@ func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64
 	if err != nil {
 		return partition.WriteResult{}, err
 	}
-	// The position of a write to another range says nothing here. Bounds never grow, so a former leader's refusal holds too.
+	// The position of a write to another range says nothing here. A former leader's bounds only cause a redirect.
 	if err := owned.CheckWrite(write); messagepb.GetRefusal(err).GetRangeBounds() != nil {
 		return partition.WriteResult{}, bulkmoverpb.ConvertToStatus(err)
 	}
@@ -115,6 +122,9 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 	if err := r.CheckNoForcedRecovery(); err != nil && catalog.IsMoveCommand(command) {
 		return move.Result{}, err
 	}
+	if err := r.checkLogCap(0); err != nil && IsTransferCommand(command) {
+		return move.Result{}, err
+	}
 	if err := r.checkExpectedHistory(ctx); err != nil {
 		return move.Result{}, err
 	}
@@ -135,6 +145,10 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 		kind.CreatePartition.WritePosition = storemachine.NewWritePosition(kind.CreatePartition.Id)
 	case *clusterpb.Command_SplitPartition:
 		r.completeSplit(kind.SplitPartition)
+	case *clusterpb.Command_MergePartitions:
+		if err := r.checkMerge(kind.MergePartitions); err != nil {
+			return move.Result{}, err
+		}
 	case *clusterpb.Command_BeginIncoming:
 		if err := r.checkMoveSource(ctx, kind.BeginIncoming); err != nil {
 			return move.Result{}, err
@@ -214,6 +228,9 @@ func (r *Replica) propose(
 			submitted.release(false)
 			return move.Result{}, err
 		}
+		if !r.config.IsControlGroup {
+			submitted.write = command
+		}
 	}
 	select {
 	case r.proposals <- submitted:
@@ -241,18 +258,25 @@ func (r *Replica) reserveWrite(
 		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
 			"node %d receives writes faster than group %d completes them", r.config.NodeID, r.config.Group)
 	}
-	earlierBytes := uint64(reservation.EarlierBytes)
-	if logBytes := r.log.GetSizeBytes() + r.peerLogBytes.Load(); logBytes+earlierBytes > r.getLogCapBytes() {
+	if err := r.checkLogCap(uint64(reservation.EarlierBytes)); err != nil {
 		reservation.Release(false)
-		return nil, bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED, nil,
-			"the log of group %d is %d bytes with %d in progress, and cannot be truncated until a majority has "+
-				"flushed every partition",
-			r.config.Group, logBytes, earlierBytes)
+		return nil, err
 	}
 	return reservation.Release, nil
 }
 
-// submitProposals passes the proposals of this iteration to raft, the ordinary ones in as few messages as
+// isProposalBatchDue reports whether the unproposed writes may not wait for further ones. They wait only while other
+// proposals are in the log, whose answers wake the loop.
+func (l *loop) isProposalBatchDue() bool {
+	return len(l.unproposed) >= len(l.pending)/proposalBatchDivisor || l.hasUrgentProposal
+}
+
+func (l *loop) addProposal(received *proposal) {
+	l.unproposed = append(l.unproposed, received)
+	l.hasUrgentProposal = l.hasUrgentProposal || received.write == nil || len(received.data) > maxBatchedWriteBytes
+}
+
+// submitProposals passes the unproposed ones to raft, the ordinary ones in as few messages as
 // maxMessageBytes allows: a follower forwards such a message as it is.
 func (l *loop) submitProposals() {
 	if len(l.unproposed) == 0 {
@@ -293,7 +317,7 @@ func (l *loop) submitProposals() {
 		}
 	}
 	clear(l.unproposed)
-	l.unproposed = l.unproposed[:0]
+	l.unproposed, l.hasUrgentProposal = l.unproposed[:0], false
 	submitEntries()
 }
 

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// Each ReadIndex round costs a heartbeat to a quorum. With this many in flight, a read
-	// waits a fraction of a round trip for its round to start.
-	maxReadRounds = 3
+	// Each ReadIndex round costs a heartbeat to a quorum. Up to maxPromptReadRounds start at once. They tend to start together,
+	// and the next read would wait a whole round trip, so further ones start readRoundInterval apart.
+	maxPromptReadRounds, maxReadRounds = 3, 16
+	readRoundInterval                  = 750 * time.Microsecond
 	// readTimeoutFactor, in election timeouts, bounds the wait for a round whose messages were lost.
 	readTimeoutFactor = 4
 )
@@ -51,6 +52,9 @@ type readQueue struct {
 	wake  chan struct{}
 	mutex sync.Mutex
 	next  *readBatch
+	// dueAt is readRoundInterval after the latest take. isDueReported is set once a read has woken the loop after that.
+	dueAt         time.Time
+	isDueReported bool
 }
 
 func (q *readQueue) join(waiter chan struct{}) *readBatch {
@@ -59,16 +63,23 @@ func (q *readQueue) join(waiter chan struct{}) *readBatch {
 	if q.next == nil {
 		q.next = &readBatch{}
 		notify.Wake(q.wake)
+	} else if !q.isDueReported && !time.Now().Before(q.dueAt) {
+		q.isDueReported = true
+		notify.Wake(q.wake)
 	}
 	q.next.waiters = append(q.next.waiters, waiter)
 	return q.next
 }
 
-func (q *readQueue) take() *readBatch {
+// take returns the reads that may start a round beside roundCount unconfirmed ones, or nil.
+func (q *readQueue) take(roundCount int) *readBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batch := q.next
-	q.next = nil
+	if batch == nil || roundCount >= maxReadRounds || roundCount >= maxPromptReadRounds && time.Now().Before(q.dueAt) {
+		return nil
+	}
+	q.next, q.dueAt, q.isDueReported = nil, time.Now().Add(readRoundInterval), false
 	return batch
 }
 
@@ -145,10 +156,7 @@ func (l *loop) startReadBatch() {
 			roundCount++
 		}
 	}
-	if roundCount >= maxReadRounds {
-		return
-	}
-	if batch := l.reads.take(); batch != nil {
+	if batch := l.reads.take(roundCount); batch != nil {
 		l.lastID++
 		l.flow.readHeartbeats.startedRound++
 		batch.id, batch.round, batch.startedAt = l.lastID, l.flow.readHeartbeats.startedRound, time.Now()

@@ -53,7 +53,9 @@ var (
 // Config describes a replica and holds its node's resources.
 type Config struct {
 	NodeID, Group uint64
-	Address       string
+	Address, Zone string
+	// IsAnnounced is set if the group had this node among its members before it started. A refusal to join then means a removal.
+	IsAnnounced bool
 	// Seeds are the members that form a new group, and the first nodes that a replica without a
 	// log asks.
 	Seeds     []*bulkmoverpb.NodeAddress
@@ -155,6 +157,9 @@ type Replica struct {
 
 	// membershipMutex serializes configuration changes: raft ignores a second one in progress.
 	membershipMutex sync.Mutex
+	// stoppingPeers has the ID of each node that has announced its stop, and has not followed a leader since.
+	stoppingPeers  sync.Map
+	isShuttingDown atomic.Bool
 	// joinWarning logs the first refusal of checkJoinAbandonsNoStore, which a joining node repeats until it passes.
 	joinWarning sync.Once
 	// metadataMutex keeps an older copy of the metadata from being stored after a newer one.

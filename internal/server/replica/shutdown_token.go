@@ -16,22 +16,14 @@ import (
 type tokenHolder struct {
 	mutex  sync.Mutex
 	tokens admission.TokenTable
-	// isShuttingDown refuses offers. A token would end with this process, and its node would wait for this one in vain.
-	isShuttingDown bool
-}
-
-// BeginShutdown announces that the context of Run is about to end because the node is being stopped.
-func (r *Replica) BeginShutdown() {
-	r.holder.mutex.Lock()
-	defer r.holder.mutex.Unlock()
-	r.holder.isShuttingDown = true
 }
 
 // exchangeToken returns the held_token of the answer to request.
 func (r *Replica) exchangeToken(request *clusterpb.ReplicaStatus) *clusterpb.HeldToken {
 	r.holder.mutex.Lock()
 	defer r.holder.mutex.Unlock()
-	if request.OfferedToken != nil && (r.holder.isShuttingDown || !r.IsRunning()) {
+	// A token would end with this process, and its node would wait for this one in vain.
+	if request.OfferedToken != nil && (r.isShuttingDown.Load() || !r.IsRunning()) {
 		return nil
 	}
 	return r.holder.tokens.Exchange(request, r.listSettledVoters)

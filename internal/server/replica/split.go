@@ -42,3 +42,14 @@ func (r *Replica) FindMiddleKey(ctx context.Context, name string) (key []byte, _
 	}
 	return key, err
 }
+
+// checkMerge refuses a merge of ranges that a forced recovery has yet to compare with the directory. It accepts a repetition,
+// for whose record that recovery waits.
+func (r *Replica) checkMerge(merge *clusterpb.MergePartitions) error {
+	var isRepeated bool
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { isRepeated = current.HasMerged(merge) })
+	if isRepeated {
+		return nil
+	}
+	return r.CheckNoForcedRecovery()
+}

@@ -33,14 +33,14 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 		Node: &bulkmoverpb.NodeStatus{
 			AppliedIndex: copies.AppliedIndex, LaggingPartitionCount: uint64(len(copies.LaggingIDs)),
 			FreeDiskBytes: disk.freeBytes, AvailableDiskBytes: disk.availableBytes, LogBytes: r.log.GetSizeBytes(),
-			ReservedDiskBytes: disk.reservedBytes, FileSystemId: disk.fileSystemID,
+			ReservedDiskBytes: disk.reservedBytes, FileSystemId: disk.fileSystemID, TotalDiskBytes: disk.totalBytes,
 			StagingBytes: r.config.Staging.GetSizeBytes(), ReceivedMoveBytes: files.ReceivedMoveBytes,
 			ReceivedRepairBytes: files.ReceivedRepairBytes, Usage: processusage.GetOwn(),
 		},
 	}
 	status.Node.Ready, status.Node.Version = r.checkReady(status) == nil, buildinfo.GetVersion()
 	status.Node.Scrub, status.Node.MaxClusterVersion = r.scrubber.GetStatus(), clusterpb.MaxClusterVersion
-	status.Leadership = r.getLeadershipReport()
+	status.Leadership, status.Node.Zone, status.IsShuttingDown = r.getLeadershipReport(), r.config.Zone, r.isShuttingDown.Load()
 	status.Node.DelayMs = float64(leadership.GetExpectedDelay(status.Leadership.Delay)) / float64(time.Millisecond)
 	status.Node.SlowReason = r.getSlowReason(status.Leadership.Delay)
 	status.Node.SyncedTerm, status.Node.SyncedIndex = r.getSyncedState(metadata)
@@ -94,7 +94,11 @@ func (r *Replica) isCaughtUp(member *clusterpb.Member) bool {
 // DescribeGroup returns the part of the group's status that concerns its log and its members.
 func (r *Replica) DescribeGroup() *bulkmoverpb.GroupStatus {
 	group := &bulkmoverpb.GroupStatus{Id: r.config.Group, ClusterVersion: r.GetClusterVersion()}
-	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { group.RestoreCount = current.GetRestoreCount() })
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		if group.RestoreCount = current.GetRestoreCount(); r.isInForcedRecovery(current) {
+			group.AcceptedRestoreCount = r.peers.restoreCount
+		}
+	})
 	own := r.GetStatus()
 	group.Nodes, group.CommittedIndex = r.describeMembers(own), own.AppliedIndex
 	group.Incarnation = admission.GetIncarnation(own.InitialMembers)
@@ -116,6 +120,7 @@ func (r *Replica) describeMembers(own *clusterpb.ReplicaStatus) []*bulkmoverpb.N
 		}
 		proto.Merge(node, status.GetNode())
 		node.ReplicaId = member.ReplicaId
+		r.addReplacementStatus(node, member)
 		nodes = append(nodes, node)
 	}
 	return nodes

@@ -51,10 +51,11 @@ func (r *Replica) getSampleInterval() time.Duration {
 
 // runLeadershipRule samples this replica's delay, and replaces a leader that serves worse than another replica would.
 func (r *Replica) runLeadershipRule(ctx context.Context) error {
+	// A new control leader reconnects to every group, and its balancer has to measure the load for a whole window.
 	var (
 		meter     = &delayMeter{Replica: r}
 		history   leadership.History
-		judge     leadership.Judge
+		judge     = leadership.Judge{KeepsSlowLeader: r.config.IsControlGroup}
 		rejection = leaderRejection{Replica: r}
 	)
 	workers, ctx := errgroup.WithContext(ctx)
@@ -121,7 +122,7 @@ func (r *Replica) newView(leader Leadership, ownDelay *clusterpb.DelayReport) le
 
 // getLeadershipReport returns this replica's part of the status exchange.
 func (r *Replica) getLeadershipReport() *clusterpb.LeadershipReport {
-	report := &clusterpb.LeadershipReport{}
+	report := &clusterpb.LeadershipReport{ReachedNodeIds: r.peers.listReachedNodeIDs()}
 	if latest := r.succession.decision.Load(); latest != nil && r.IsRunning() {
 		report.Delay, report.RejectedTerm, report.QueueingNs = latest.delay, latest.rejectedTerm, int64(latest.queueing)
 	}

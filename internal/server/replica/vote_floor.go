@@ -14,7 +14,7 @@ import (
 
 // The node whose log is the vote floor may be unable to win an election, as when it cannot open connections. A replica
 // whose log is a prefix of that one then fetches the remainder, and can be elected itself. It replaces and commits no
-// entry, so Raft's invariants hold as after a delayed append. See journal/bug-longest-log-blocks-election.md.
+// entry, so Raft's invariants hold as after a delayed append. See journal/bugs/old-disks.md#longest-log-blocks-election.
 
 // floorFetchDelay is how long a group may lack a leader before that fetch.
 const floorFetchDelay = admission.FloorReportDelay / 2

@@ -65,8 +65,8 @@ type Budget struct {
 	// WriteCount bounds the writes that Raft is processing, and WaitingWriteBytes those that wait for it. Small
 	// writes at both limits leave an eighth of CallBytes for reads.
 	WriteCount, WaitingWriteBytes int
-	// GarbageBytes bounds the growth of the Go heap between two collections.
-	GarbageBytes int64
+	// GarbageBytes bounds the growth of the Go heap between two collections. LeaderGarbageBytes replaces it on a leader.
+	GarbageBytes, LeaderGarbageBytes int64
 	// ReadCount bounds the blocks that are being read from tables, and separately the scans in progress.
 	// Writes can have half as many iterators.
 	// The size of a block is unknown until it is read, and it can hold the largest value.
@@ -117,6 +117,7 @@ func (b *Budget) divideMemory() {
 	b.CallBytes, b.ResultBytes = scaleShare(48, 128), scaleShare(16, 128)
 	b.WriteCount, b.WaitingWriteBytes = int(b.CallBytes/(16<<10)), int(b.CallBytes*3/8)
 	b.GarbageBytes = max(192<<20, b.MemoryBytes/32)
+	b.LeaderGarbageBytes = max(b.GarbageBytes, min(b.MemoryBytes/10, 1<<30))
 	b.ReadCount = int(b.MemoryBytes / (256 << 20))
 	b.CompactionCount = int(b.MemoryBytes / (512 << 20))
 	b.CachedTableCount = int(b.MemoryBytes / 32 / cachedTableBytes)

@@ -130,7 +130,7 @@ func (c storeCopy) listRepairingExporters(ctx context.Context) (peers []exporter
 // listSourceExporters returns the nodes that still keep the source's copy of the move that record names.
 func (c storeCopy) listSourceExporters(ctx context.Context, record *clusterpb.PartitionRecord) []exporter {
 	incoming := record.GetIncoming()
-	if incoming.GetActivatedIndex() == 0 {
+	if incoming.GetActivatedIndex() == 0 || incoming.Source == nil {
 		return nil
 	}
 	sources := c.listKeptCopies(ctx, incoming, incoming.Source)

@@ -19,6 +19,7 @@ const (
 	// A step holds a view and a disk slot. It ends after this much work, and only then waits for the pacer.
 	maxStepBytes     = 128 << 10
 	maxStepReadCount = 1024
+	keysPerYield     = 16
 	// If this many keys in a row each need a block of their own, the range is sparse. Of the next sparseSkipCount
 	// keys, only the hot ones are then read.
 	sparseLoadCount, sparseSkipCount = 4, 128
@@ -66,7 +67,11 @@ func (l *Loader) RepeatReads(
 	for index, key := range reads.Keys {
 		sorted[index] = keyReads{key: key, count: 1, scannedBytes: min(reads.ScannedBytes[index], maxScannedBytes)}
 	}
-	slices.SortFunc(sorted, func(a, b keyReads) int { return bytes.Compare(a.key, b.key) })
+	var yielder stepYielder
+	slices.SortFunc(sorted, func(a, b keyReads) int {
+		yielder.countStep()
+		return bytes.Compare(a.key, b.key)
+	})
 	keys := mergeEqualKeys(sorted)
 	workers, ctx := errgroup.WithContext(ctx)
 	for share := range slices.Chunk(keys, (len(keys)+l.workerCount-1)/l.workerCount) {
@@ -122,6 +127,7 @@ type loadWorker struct {
 	loadCount int
 	// skipCount is the number of keys that are still taken to be in a sparse range.
 	skipCount int
+	yielder   pacing.Yielder
 }
 
 func (w *loadWorker) run(ctx context.Context, pacer pacing.Pacer) error {
@@ -175,7 +181,7 @@ func (w *loadWorker) runStep(ctx context.Context) (stepBytes int, _ error) {
 		return 0, err
 	}
 	defer blocks.Close()
-	for range maxStepReadCount {
+	for index := range maxStepReadCount {
 		isSparse, next := w.skipCount > 0, w.takeNextKey()
 		loadedBytes, err := blocks.Load(next.key, int(next.scannedBytes))
 		if err != nil {
@@ -183,6 +189,9 @@ func (w *loadWorker) runStep(ctx context.Context) (stepBytes int, _ error) {
 		}
 		w.creditBytes -= float64(loadedBytes)
 		stepBytes += loadedBytes
+		if index%keysPerYield == 0 {
+			w.yielder.YieldWithinShare()
+		}
 		w.loadCount++
 		if loadedBytes == 0 || isSparse {
 			w.loadCount = 0

@@ -57,7 +57,7 @@ func (m *Move) SetCopy(ctx context.Context, incoming *mover.IncomingCopy) {
 		m.workers.Go(func() { target.run(ctx, m.sender, m.partition) })
 	default:
 		previous := m.target.coverage.Swap(&incoming.Coverage)
-		if keyrange.IsFull(incoming.Coverage) && !keyrange.IsFull(*previous) {
+		if (incoming.IsEnding || keyrange.IsFull(incoming.Coverage)) && len(keyrange.Subtract(incoming.Coverage, *previous...)) > 0 {
 			notify.Wake(m.target.wakeup)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 // Sender warms other replicas from this node's recent reads.
@@ -30,7 +31,9 @@ func (s *Sender) sendReads(
 		readsByTag[s.Reads.getTag(name)] = &clusterpb.WarmCacheRequest_Reads{Partition: name}
 	}
 	request := &clusterpb.WarmCacheRequest{TotalReadCount: uint64(recent.readCount)}
+	var yielder stepYielder
 	recent.visitReads(func(next read) {
+		yielder.countStep()
 		if reads := readsByTag[next.partitionTag]; reads != nil && keyrange.ContainsKey(ranges, next.key) {
 			if len(reads.Keys) == 0 {
 				request.Reads = append(request.Reads, reads)
@@ -45,4 +48,17 @@ func (s *Sender) sendReads(
 	slices.SortStableFunc(request.Reads,
 		func(a, b *clusterpb.WarmCacheRequest_Reads) int { return len(b.Keys) - len(a.Keys) })
 	return s.Send(ctx, address, request)
+}
+
+// stepYielder gives a low priority to a loop whose steps take under 100 ns. A busy node has 700,000 recent reads.
+type stepYielder struct {
+	yielder   pacing.Yielder
+	stepCount int
+}
+
+func (y *stepYielder) countStep() {
+	const stepsPerYield = 2048
+	if y.stepCount++; y.stepCount%stepsPerYield == 0 {
+		y.yielder.YieldWithinShare()
+	}
 }

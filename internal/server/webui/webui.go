@@ -23,6 +23,7 @@ import (
 	"github.com/porchester-graph/bulkmover/client"
 	"github.com/porchester-graph/bulkmover/internal/base/statustext"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
+	"github.com/porchester-graph/bulkmover/internal/server/balancer"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 	// The page lists at most this many open moves, and ended ones.
 	maxOpenMoves  = 200
 	maxEndedMoves = 10
+	// It lists at most this many proposals of the balancer, and of its recent actions.
+	maxBalancerActions = 10
 	// partitionsPerPage bounds the calls to the data groups that one refresh causes.
 	partitionsPerPage = 50
 
@@ -41,10 +44,14 @@ const (
 var files embed.FS
 
 var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
+	"describeAction":     balancer.DescribeAction,
+	"describeBalancer":   balancer.DescribeStatus,
+	"describeSettings":   balancer.DescribeSettings,
+	"formatActionState":  balancer.FormatState,
 	"describeHealth":     statustext.DescribeHealth,
 	"describeLimit":      statustext.DescribeLimit,
 	"describeRole":       statustext.DescribeRole,
-	"listProblems":       statustext.ListProblems,
+	"listProblems":       statustext.ListClusterProblems,
 	"formatInteger":      func(value uint64) string { return humanize.Comma(int64(value)) },
 	"escapeText":         textformat.EscapeText,
 	"formatBytes":        humanize.Bytes,
@@ -85,6 +92,10 @@ type page struct {
 	Partitions               []*bulkmoverpb.Partition
 	StartName, NextStartName string
 	PartitionError           error
+	// Balancer is nil if BalancerError is set. BalancerActions has its first proposals, and its recent actions.
+	Balancer        *bulkmoverpb.BalancerStatus
+	BalancerActions []*bulkmoverpb.BalancerAction
+	BalancerError   error
 	// Chart is nil until the group has two samples.
 	ChartGroupID  uint64
 	Chart         *chart
@@ -130,6 +141,7 @@ func fetchPage(ctx context.Context, admin bulkmoverpb.AdminClient, groupID uint6
 	var listing sync.WaitGroup
 	defer listing.Wait()
 	listing.Go(func() { content.fetchPartitions(ctx, admin) })
+	listing.Go(func() { content.fetchBalancer(ctx, admin) })
 	for _, move := range listed.Moves {
 		if client.HasEnded(move) {
 			content.EndedMoves = append(content.EndedMoves, move)
@@ -163,5 +175,13 @@ func (p *page) fetchPartitions(ctx context.Context, admin bulkmoverpb.AdminClien
 	p.Partitions, p.PartitionError = listed.GetPartitions(), err
 	if len(p.Partitions) > partitionsPerPage {
 		p.Partitions, p.NextStartName = p.Partitions[:partitionsPerPage], p.Partitions[partitionsPerPage].Name
+	}
+}
+
+// fetchBalancer records a failure in the page, as fetchPartitions does.
+func (p *page) fetchBalancer(ctx context.Context, admin bulkmoverpb.AdminClient) {
+	p.Balancer, p.BalancerError = admin.GetBalancerStatus(ctx, &bulkmoverpb.Empty{})
+	for _, actions := range [][]*bulkmoverpb.BalancerAction{p.Balancer.GetProposedActions(), p.Balancer.GetRecentActions()} {
+		p.BalancerActions = append(p.BalancerActions, actions[:min(len(actions), maxBalancerActions)]...)
 	}
 }

@@ -52,6 +52,13 @@ func (a fakeAdmin) GetStatus(
 	}}, nil
 }
 
+func (a fakeAdmin) GetBalancerStatus(context.Context, *bulkmoverpb.Empty, ...grpc.CallOption) (*bulkmoverpb.BalancerStatus, error) {
+	return &bulkmoverpb.BalancerStatus{
+		Settings: &bulkmoverpb.BalancerSettings{}, PauseReason: markup, Notes: []string{markup},
+		RecentActions: []*bulkmoverpb.BalancerAction{{Partition: markup, Reason: markup, Failure: markup, UnixMs: 1}},
+	}, nil
+}
+
 // ListPartitions returns a full page from the start, and fails for any later one.
 func (a fakeAdmin) ListPartitions(
 	_ context.Context, request *bulkmoverpb.ListPartitionsRequest, _ ...grpc.CallOption,

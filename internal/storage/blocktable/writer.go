@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// keyBundleSize is that of Pebble's default key schema.
-	keyBundleSize = 16
 	// rowOverheadBytes is about the size of a row's offsets.
 	rowOverheadBytes = 5
 	// metadataBytes exceeds the size of the properties, the metaindex and the footer.
@@ -39,8 +37,8 @@ type Writer struct {
 	err error
 
 	// The open data block.
-	keys                    colblk.PrefixBytesBuilder
-	values                  colblk.RawBytesBuilder
+	keys                    prefixColumn
+	values                  bytesColumn
 	maxKeyBytes, blockBytes int
 
 	encoder     colblk.BlockEncoder
@@ -67,8 +65,8 @@ type indexPartition struct{ separator, content []byte }
 func NewWriter(output io.Writer, options *sstable.WriterOptions, visitWritten func(key, value []byte)) *Writer {
 	w := &Writer{output: output, options: options, visitWritten: visitWritten, compressor: block.MakeCompressor(options.Compression)}
 	w.checksummer.Init(block.ChecksumTypeCRC32c)
-	w.keys.Init(keyBundleSize)
-	w.values.Init()
+	w.keys.startKeys()
+	w.values.startSlices()
 	w.index.Init()
 	return w
 }
@@ -77,7 +75,7 @@ func NewWriter(output io.Writer, options *sstable.WriterOptions, visitWritten fu
 func (w *Writer) Close() { w.compressor.Close() }
 
 // IsEmpty reports whether no record has been added, and no call has failed.
-func (w *Writer) IsEmpty() bool { return w.err == nil && w.blockCount == 0 && w.keys.Rows() == 0 }
+func (w *Writer) IsEmpty() bool { return w.err == nil && w.blockCount == 0 && w.keys.countKeys() == 0 }
 
 // EstimateSize returns about the size that the table would have if it were finished now. It does not compress the open block.
 func (w *Writer) EstimateSize() int {
@@ -89,17 +87,17 @@ func (w *Writer) AddRecord(key, value []byte) error {
 	if w.blockBytes > 0 && w.blockBytes+len(key)+len(value) > w.options.BlockSize {
 		w.flushDataBlock()
 	}
-	previousKey, rowCount := w.lastKey, w.keys.Rows()
+	previousKey, rowCount := w.lastKey, w.keys.countKeys()
 	if rowCount > 0 {
-		previousKey = w.keys.UnsafeGet(rowCount - 1)
+		previousKey = w.keys.keys.getSlice(rowCount - 1)
 	}
 	sharedBytes := crbytes.CommonPrefix(previousKey, key)
 	if sharedBytes == len(key) || sharedBytes < len(previousKey) && key[sharedBytes] < previousKey[sharedBytes] {
 		w.err = cmp.Or(w.err, fmt.Errorf("key %.64q does not follow %.64q", key, previousKey))
 		return w.err
 	}
-	w.keys.Put(key, sharedBytes)
-	w.values.Put(value)
+	w.keys.appendKey(key, sharedBytes)
+	w.values.appendSlice(value)
 	if rowCount%keyBundleSize == 0 {
 		sharedBytes = 0
 	}
@@ -108,32 +106,12 @@ func (w *Writer) AddRecord(key, value []byte) error {
 	return w.err
 }
 
-// constantColumn is a column whose encoding does not depend on its row count.
-type constantColumn struct {
-	dataType colblk.DataType
-	encoded  []byte
-}
-
-var (
-	// An encoding byte of 0 means that all offsets are 0, and 0x80 that all numbers equal the 8 bytes after it.
-	emptySuffixes = &constantColumn{colblk.DataTypeBytes, []byte{0}}
-	setTrailers   = &constantColumn{colblk.DataTypeUint, binary.LittleEndian.AppendUint64([]byte{0x80}, setTrailer)}
-)
-
-func (c *constantColumn) Reset()                           {}
-func (c *constantColumn) WriteDebug(io.Writer, int)        {}
-func (c *constantColumn) NumColumns() int                  { return 1 }
-func (c *constantColumn) DataType(int) colblk.DataType     { return c.dataType }
-func (c *constantColumn) Size(_ int, offset uint32) uint32 { return offset + uint32(len(c.encoded)) }
-func (c *constantColumn) Finish(_, _ int, offset uint32, output []byte) uint32 {
-	return offset + uint32(copy(output[offset:], c.encoded))
-}
-
 func (w *Writer) flushDataBlock() {
-	rowCount := w.keys.Rows()
+	rowCount := w.keys.countKeys()
 	if rowCount == 0 {
 		return
 	}
+	w.keys.packKeys()
 	var allRows, noRows colblk.BitmapBuilder
 	allRows.Invert(rowCount)
 	columns := [columnCount]colblk.ColumnWriter{
@@ -151,8 +129,8 @@ func (w *Writer) flushDataBlock() {
 		w.encoder.Encode(rowCount, column)
 	}
 	stored := w.compressBlock(w.encoder.Finish(), blockkind.SSTableData)
-	w.keys.Reset()
-	w.values.Reset()
+	w.keys.startKeys()
+	w.values.startSlices()
 	w.maxKeyBytes, w.blockBytes = 0, 0
 	handle := w.writeBlock(stored)
 	if w.err = cmp.Or(w.err, w.written.load(stored)); w.err == nil {

@@ -12,24 +12,33 @@ const (
 	// While chunks remain, the transfer's window continues for copyReadDuration. Afterwards the cutover waits for
 	// every batch.
 	copyReadDuration, catchUpReadDuration = 250 * time.Millisecond, 50 * time.Millisecond
-	// The first step measures the reads. It is all of a small batch, so no pause lengthens a cutover.
-	firstStepKeys = 256
-	// The worker count can change after changeKeysPerWorker for each worker.
-	changeKeysPerWorker = 512
+	// The first step measures the reads. Each later one has at most stepGrowthFactor times the keys so far, and
+	// changeKeysPerWorker for each worker.
+	firstStepKeys, stepGrowthFactor, changeKeysPerWorker = 8, 4, 512
+	// A batch of up to maxUnpausedKeys has no pause, so that none lengthens a cutover.
+	maxUnpausedKeys = 256
+	// With one worker and reads of 1 ms, a small batch takes as long as the writes in it, and a replica that is behind
+	// never gains. Such reads get up to minDiskWorkerCount workers, each for at least minDiskWorkerDuration.
+	minDiskWorkerCount, minDiskWorkerDuration = 4, 8 * time.Millisecond
 	// A read that takes minDiskReadDuration mostly waits for the disk, so its worker needs no core of its own.
 	minDiskReadDuration = 100 * time.Microsecond
-	// A worker that would finish in half of the target pauses for as long as it has read.
-	keysPerChangePause             = 8
-	minChangePause, maxChangePause = time.Millisecond, 10 * time.Millisecond
+	// The reads after maxUnpausedKeys yield the processor after each keysPerChangeYield.
+	keysPerChangeYield = 16
+	// A worker that would finish in half of the target pauses for as long as it has read, or up to maxPauseFactor times as
+	// long if it still does.
+	keysPerChangePause, maxPauseFactor = 8, 3
+	minChangePause, maxChangePause     = time.Millisecond, 10 * time.Millisecond
 )
 
 // selectChangeWorkers takes the key count of a batch, and the time that a worker has needed for each key so far.
 func selectChangeWorkers(keyCount int, keyDuration, target time.Duration, coreCount int) (count int, hasPauses bool) {
 	serialDuration, maxCount := time.Duration(keyCount)*keyDuration, maxPrefetchWorkers
-	if keyDuration < minDiskReadDuration {
+	if count = int(serialDuration/target) + 1; keyDuration < minDiskReadDuration {
 		maxCount = min(maxCount, max(coreCount*3/4, 1))
+	} else {
+		count = max(count, min(int(serialDuration/minDiskWorkerDuration), minDiskWorkerCount))
 	}
-	return min(int(serialDuration/target)+1, maxCount), 2*serialDuration <= target
+	return min(count, maxCount), count == 1 && keyCount > maxUnpausedKeys && 2*serialDuration <= target
 }
 
 // newChangeReader returns the recordReader for one change batch.
@@ -39,6 +48,9 @@ func (s *Store) newChangeReader(isCatchUp bool) recordReader {
 		target = catchUpReadDuration
 	}
 	return func(records []*trackedRecord) (costBytes int, _ error) {
+		for index := maxUnpausedKeys; index < len(records); index += keysPerChangeYield {
+			records[index].yieldsBeforeRead = true
+		}
 		var workerDuration, unpausedDuration time.Duration
 		workerCount, hasPauses, stepCount := 1, false, firstStepKeys
 		for readCount := 0; readCount < len(records); {
@@ -51,12 +63,14 @@ func (s *Store) newChangeReader(isCatchUp bool) recordReader {
 			readCount, costBytes = readCount+len(step), costBytes+stepCostBytes
 			workerDuration += elapsed * time.Duration(workerCount)
 			if unpausedDuration += elapsed; hasPauses && unpausedDuration >= minChangePause {
-				time.Sleep(min(unpausedDuration, maxChangePause))
+				serialDuration := workerDuration / time.Duration(readCount) * time.Duration(len(records))
+				factor := min(max(target/2/max(serialDuration, 1)-1, 1), maxPauseFactor)
+				time.Sleep(min(factor*unpausedDuration, maxChangePause))
 				unpausedDuration = 0
 			}
 			workerCount, hasPauses = selectChangeWorkers(
 				len(records), workerDuration/time.Duration(readCount), target, runtime.GOMAXPROCS(0))
-			if stepCount = workerCount * changeKeysPerWorker; hasPauses {
+			if stepCount = min(workerCount*changeKeysPerWorker, stepGrowthFactor*readCount); hasPauses {
 				stepCount = keysPerChangePause
 			}
 		}

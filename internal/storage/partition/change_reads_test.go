@@ -16,6 +16,9 @@ func TestChangeBatchesUseTheFewestWorkersThatKeepUp(t *testing.T) {
 		{20_000, 1, cached, copyReadDuration, false},
 		{8000, 2, cached, catchUpReadDuration, false},
 		{1_000_000, coreCount - 1, cached, catchUpReadDuration, false},
+		{200, 1, cached, copyReadDuration, false},
+		{20, 1, uncached, catchUpReadDuration, false},
+		{80, 4, uncached, catchUpReadDuration, false},
 		{1900, 4, uncached, copyReadDuration, false},
 		{24_000, maxPrefetchWorkers, uncached, copyReadDuration, false},
 	} {

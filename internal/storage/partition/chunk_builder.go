@@ -12,9 +12,8 @@ type ChunkBuilder struct {
 	// writer is nil after Discard, and buffer once the caller owns it.
 	writer *blocktable.Writer
 	buffer *move.Buffer
-	// summary is computed from the finished blocks, so it also covers a fault in their encoding.
-	summary *clusterpb.Summary
-	hasher  digest.Hasher
+	// digests takes the records of the finished blocks, so it also covers a fault in their encoding.
+	digests digest.Batch
 	dataKey []byte
 }
 
@@ -22,9 +21,9 @@ type ChunkBuilder struct {
 func NewChunkBuilder() *ChunkBuilder { return getTableEngine().newChunkBuilder() }
 
 func (e *Engine) newChunkBuilder() *ChunkBuilder {
-	b := &ChunkBuilder{buffer: &move.Buffer{}, summary: &clusterpb.Summary{}}
+	b := &ChunkBuilder{buffer: &move.Buffer{}}
 	b.writer = blocktable.NewWriter(b.buffer, &e.writerOptions, func(dataKey, value []byte) {
-		b.hasher.HashRecord(decodeDataKey(dataKey), value).AddTo(b.summary)
+		b.digests.AddRecord(decodeDataKey(dataKey), value)
 	})
 	return b
 }
@@ -41,13 +40,14 @@ func (b *ChunkBuilder) EstimateFileBytes() uint64 { return uint64(b.writer.Estim
 // Finish returns the chunk of keyRange, which must contain every added key. The caller must release the buffer. Without
 // a record, the chunk has no File and the buffer is nil.
 func (b *ChunkBuilder) Finish(keyRange *clusterpb.KeyRange) (_ *clusterpb.Chunk, buffer *move.Buffer, _ error) {
-	chunk := &clusterpb.Chunk{Range: keyRange, Summary: b.summary}
+	chunk := &clusterpb.Chunk{Range: keyRange, Summary: &clusterpb.Summary{}}
 	if b.writer.IsEmpty() {
 		return chunk, nil, nil
 	}
 	if err := b.writer.Finish(); err != nil {
 		return nil, nil, err
 	}
+	b.digests.AddTo(chunk.Summary)
 	chunk.File, buffer, b.buffer = b.buffer.DescribeFile(), b.buffer, nil
 	return chunk, buffer, nil
 }

@@ -49,7 +49,9 @@ type EngineConfig struct {
 	RetainedChangeIndexBytes uint64
 	// CompactionPacer admits the writes of compactions, and is charged less for them as a store falls behind.
 	CompactionPacer pacing.Pacer
-	Logger          *slog.Logger
+	// HasLowPriority reports whether the writes to a range should let the node's other work go first. It must not block.
+	HasLowPriority func(rangeName string) bool
+	Logger         *slog.Logger
 }
 
 // Engine holds the caches and limits that the stores of one node share.
@@ -58,6 +60,7 @@ type Engine struct {
 	logger             *slog.Logger
 	memtableLimitBytes int64
 	deferralPolicy     deferralPolicy
+	hasLowPriority     func(rangeName string) bool
 	blockCache         *pebble.Cache
 	recordCache        *recordCache
 	fileCache          *pebble.FileCache
@@ -68,6 +71,8 @@ type Engine struct {
 	writeIterators *semaphore.Weighted
 	// recordReaders runs the reads of the previous records of writes.
 	recordReaders *workerpool.Pool[func()]
+	// newClones has the path of each directory that the next open may treat as Store.isNewClone.
+	newClones sync.Map
 	// storeSlots has a unit for each store that is open or opening. Pebble panics if it runs out of descriptors.
 	storeSlots    *semaphore.Weighted
 	storeLimit    int
@@ -115,6 +120,7 @@ func NewEngine(config EngineConfig) *Engine {
 		fs:                 cmp.Or(config.FS, vfs.Default),
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
+		hasLowPriority:     config.HasLowPriority,
 		deferralPolicy: deferralPolicy{
 			decayTime: defaultDeferralDecayTime, minSweepObsoleteBytes: defaultMinSweepObsoleteBytes,
 		},

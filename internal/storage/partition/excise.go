@@ -40,9 +40,13 @@ func ingestAndExcise(database *pebble.DB, paths []string, span pebble.KeyRange) 
 // findExciseEnd returns the first record key from end on at which a span can end. Pebble refuses a remainder that
 // begins at its own last key, because the first bound then has a lower sequence number than the last.
 func (s *Store) findExciseEnd(end []byte) []byte {
-	tables, _ := s.listTables() // It fails only if the store is closed, and then so does the excise.
 	storedEnd := encodeDataKey(end)
-	for len(end) > 0 && slices.ContainsFunc(tables, func(table pebble.SSTableInfo) bool {
+	listTablesAtEnd := func() []pebble.SSTableInfo {
+		// It fails only if the store is closed, and then so does the excise.
+		tables, _ := s.listTables(pebble.WithKeyRangeFilter(storedEnd, getNextKey(storedEnd)))
+		return tables
+	}
+	for len(end) > 0 && slices.ContainsFunc(listTablesAtEnd(), func(table pebble.SSTableInfo) bool {
 		return bytes.Equal(table.Largest.UserKey, storedEnd) && !table.Largest.IsExclusiveSentinel() &&
 			!bytes.Equal(table.Smallest.UserKey, storedEnd)
 	}) {

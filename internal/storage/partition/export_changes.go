@@ -86,8 +86,10 @@ func (v *View) buildChangeFile(
 			return nil, err
 		}
 	}
+	reader := v.newSortedReader(len(keys))
+	defer reader.close()
 	for _, key := range keys {
-		value, found, err := v.seekRecord([]byte(key))
+		value, found, err := reader.readRecord([]byte(key))
 		if err != nil {
 			return nil, err
 		}

@@ -94,10 +94,25 @@ func ScanExternalChunk(source io.ReaderAt, size int64, keyRange *clusterpb.KeyRa
 func ComputeChunkSummary(
 	ctx context.Context, content *move.Buffer, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
 ) (*clusterpb.Summary, error) {
-	var hasher digest.Hasher
+	var digests digest.Batch
 	summary, meter := &clusterpb.Summary{}, &pacingMeter{ctx: ctx, pacer: pacer}
-	return summary, ScanExternalChunk(content, content.Size(), keyRange, func(key, value []byte) error {
-		hasher.HashRecord(key, value).AddTo(summary)
-		return meter.addBytes(len(key) + len(value))
+	err := ScanExternalChunk(meteredReader{content, meter}, content.Size(), keyRange, func(key, value []byte) error {
+		digests.AddRecord(key, value)
+		return meter.addWork(len(key) + len(value))
 	})
+	digests.AddTo(summary)
+	return summary, err
+}
+
+// meteredReader charges the bytes of a file as an export does.
+type meteredReader struct {
+	source io.ReaderAt
+	meter  *pacingMeter
+}
+
+func (r meteredReader) ReadAt(output []byte, offset int64) (int, error) {
+	if err := r.meter.addRead(len(output)); err != nil {
+		return 0, err
+	}
+	return r.source.ReadAt(output, offset)
 }

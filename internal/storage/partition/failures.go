@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/move"
@@ -82,6 +83,8 @@ func (s *Store) detectMissingDirectory(cause error) {
 }
 
 func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
+	// A load that outruns the flushes stalls once for each memtable, several times a second.
+	stallLog := &rate.Sometimes{Interval: time.Minute}
 	return &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.markFileDamaged(info.Path, info.Details) },
 		BackgroundError: func(err error) {
@@ -109,7 +112,7 @@ func (s *Store) newEventListener(fs *retryFS) *pebble.EventListener {
 			}
 		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
-			s.logger.Warn("writes are stalled", "reason", info.Reason)
+			stallLog.Do(func() { s.logger.Warn("writes are stalled", "reason", info.Reason) })
 		},
 	}
 }

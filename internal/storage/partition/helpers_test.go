@@ -352,6 +352,10 @@ func (s *testStore) requireContent(expected *model) {
 	computed, err := view.ComputeSummary(s.t.Context(), unpaced)
 	requireNoError(s.t, err)
 	requireEqualMessages(s.t, computed, expected.computeSummary())
+	if table := view.GetState().Summary.Results; table != nil {
+		// A merge leaves an empty table at a later position.
+		computed.Results = &clusterpb.ResultTable{Floor: table.End, Split: table.End, End: table.End}
+	}
 	requireEqualMessages(s.t, view.GetState().Summary, computed)
 }
 

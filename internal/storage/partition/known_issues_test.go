@@ -30,7 +30,7 @@ func TestKnownIssueOverwritesExceedRequiredDiskBytes(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-// See journal/bug-long-key-prefix-exceeds-disk-estimate.md.
+// See journal/bugs/disk-space.md#long-key-prefix-exceeds-disk-estimate.
 func TestKnownIssueLongKeyPrefixExceedsRequiredDiskBytes(t *testing.T) {
 	t.Parallel()
 	source, random := newSource(t), newRandom(1)

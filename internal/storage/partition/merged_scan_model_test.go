@@ -150,6 +150,15 @@ func TestBulkReadsOfCutAndDamagedTablesMatchTheModel(t *testing.T) {
 				t.Cleanup(view.Close)
 				views[view] = store.model.clone()
 			}
+			if step%4 == 1 {
+				// A client's scan has a view without a snapshot.
+				view, err := store.NewView()
+				requireNoError(t, err)
+				requireRecords(t, store.model, &clusterpb.KeyRange{}, false, func(visit func(key, value []byte) bool) error {
+					return view.ScanBulk(t.Context(), nil, nil, unpaced, func([]byte) bool { return true }, visit)
+				})
+				view.Close()
+			}
 			for view, expected := range views {
 				if step%4 == 3 {
 					requireNoError(t, view.releaseReplacedTables())

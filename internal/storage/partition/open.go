@@ -42,13 +42,20 @@ func newStore(engine *Engine, directory string) *Store {
 
 func openStore(engine *Engine, directory string) (*Store, error) {
 	s := newStore(engine, directory)
+	_, s.isNewClone = engine.newClones.LoadAndDelete(directory)
 	s.loadScrubProgress()
 	if err := s.openDatabase(); err != nil {
 		return nil, s.classifyError(err)
 	}
 	err := s.loadState()
 	if err == nil {
-		err = errors.Join(s.discardNewerScrubProgress(), s.unprotectLiveTables(), s.removeIngestFiles())
+		err = s.discardNewerScrubProgress()
+	}
+	if err == nil && !s.isNewClone {
+		err = errors.Join(s.unprotectLiveTables(), s.removeIngestFiles(), engine.fs.RemoveAll(s.getPreparedLinksPath()))
+	}
+	if err == nil {
+		err = s.removeUnmergedRecords()
 	}
 	if err != nil {
 		return nil, errors.Join(s.classifyError(err), s.database.Close())
@@ -64,6 +71,9 @@ func (s *Store) openDatabase() error {
 	}); ignoreNotExist(err) != nil {
 		return err
 	}
+	if s.isNewClone {
+		return s.openNewClone()
+	}
 	if err := s.repairMarkers(); err != nil {
 		return err
 	}
@@ -74,8 +84,7 @@ func (s *Store) openDatabase() error {
 	if ignoreNotExist(err) != nil {
 		return err
 	}
-	tables := checkedFS{FS: &pooledFS{FS: s.engine.fs, pool: s.engine.descriptors}, store: s}
-	s.unlistedFiles = newUnlistedFileGuard(tables, names)
+	s.unlistedFiles = newUnlistedFileGuard(s.newTableFS(), names)
 	hasCompleteManifests := areManifestsComplete(s.engine.fs, s.directory, names)
 	options := s.engine.baseOptions.Clone()
 	// Without its marker file, Pebble would create a database over the manifest of these tables.
@@ -91,14 +100,34 @@ func (s *Store) openDatabase() error {
 	if err != nil {
 		return err
 	}
-	s.database, s.memtables.allocatedBytes = database, getMemtableCounter(database)
-	s.memtables.reallocateQueue = newQueueReallocator(database)
+	s.setDatabase(database)
 	if hasCompleteManifests && len(s.rejectedTables) == 0 && !s.isReadOnly {
 		if err := s.RemoveUnlistedFiles(); err != nil {
 			s.logger.Warn("removing obsolete files failed; the next start tries again", "error", err)
 		}
 	}
 	return nil
+}
+
+// openNewClone omits the checks that take a system call or an allocation for each table. Requests wait for this open.
+func (s *Store) openNewClone() error {
+	s.unlistedFiles = newUnlistedFileGuard(s.newTableFS(), nil)
+	options := s.engine.baseOptions.Clone()
+	options.ErrorIfNotExists, options.DisableConsistencyCheck = true, true
+	database, err := s.openPebble(options)
+	if err == nil {
+		s.setDatabase(database)
+	}
+	return err
+}
+
+func (s *Store) newTableFS() vfs.FS {
+	return checkedFS{FS: &pooledFS{FS: checkpointFS{s.engine.fs, s}, pool: s.engine.descriptors}, store: s}
+}
+
+func (s *Store) setDatabase(database *pebble.DB) {
+	s.database, s.memtables.allocatedBytes = database, getMemtableCounter(database)
+	s.memtables.reallocateQueue = newQueueReallocator(database)
 }
 
 // openPebble adds the store's own options to a copy of options.

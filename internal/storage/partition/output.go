@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 // Pebble's write categories for the tables of flushes and compactions.
@@ -48,9 +50,12 @@ type outputFile struct {
 	block         *bufferBlock
 	bufferedBytes int
 	writtenBytes  int64
+	yielder       pacing.Yielder
 }
 
+// Write also gives flushes and compactions a low priority for the CPU. Pebble calls it about once for each block of a table.
 func (f *outputFile) Write(data []byte) (acceptedBytes int, err error) {
+	f.yielder.YieldWithinShare()
 	for acceptedBytes < len(data) && err == nil {
 		copied := copy(f.block[f.bufferedBytes:], data[acceptedBytes:])
 		acceptedBytes += copied

@@ -157,6 +157,13 @@ func (r *powerLossRecorder) Link(oldName, newName string) error {
 	return r.MemFS.Link(oldName, newName)
 }
 
+// Lock excludes recordImages as Link does.
+func (r *powerLossRecorder) Lock(name string) (io.Closer, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.MemFS.Lock(name)
+}
+
 func (r *powerLossRecorder) updateProgress(update func(*progress)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

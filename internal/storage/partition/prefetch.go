@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/porchester-graph/bulkmover/move/digest"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
 const (
@@ -40,6 +41,8 @@ type trackedRecord struct {
 	// refers to the bytes of a write, so a batch's memory does not depend on the size of the stored values.
 	value                 []byte
 	isExpected, isChanged bool
+	// yieldsBeforeRead is set for some records of a change batch, whose reads have a low priority.
+	yieldsBeforeRead bool
 }
 
 // mergeEqualKeys returns one record per distinct key, in key order, and the record of each element of keys.
@@ -191,8 +194,12 @@ func (s *Store) readRecords(records []*trackedRecord, canUseIterator bool) error
 	defer hasherPool.Put(hasher)
 	var dataKey []byte
 	var iterator *pebble.Iterator
+	var yielder pacing.Yielder
 	absentCount := 0
 	for _, record := range records {
+		if record.yieldsBeforeRead {
+			yielder.YieldWithinShare()
+		}
 		dataKey = appendDataKey(dataKey[:0], record.key)
 		var err error
 		if canUseIterator && absentCount == minAbsentRunKeys && iterator == nil {

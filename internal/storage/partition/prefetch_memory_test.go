@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// See journal/bug-prefetch-iterators-exceed-memory-limit.md.
+// See journal/bugs/memory.md#prefetch-iterators-exceed-memory-limit.
 func TestPrefetchWorkersHoldABoundedNumberOfBlocks(t *testing.T) {
 	t.Parallel()
 	const readCount = 4

@@ -213,7 +213,7 @@ func TestAdjacentBlocksAreReconstructedFromDifferentCopies(t *testing.T) {
 	store.requireIntact(store.model)
 }
 
-// One digest cannot verify a candidate while other records are unknown. See journal/bug-intact-block-in-unusable-copy.md.
+// One digest cannot verify a candidate while other records are unknown. See journal/bugs/damage.md#intact-block-in-unusable-copy.
 func TestReconstructionIsRefusedBesideALostBlock(t *testing.T) {
 	replicas := newReplicas(t, 2)
 	for _, replica := range replicas {

@@ -23,6 +23,7 @@ const truncationStepBytes = 1 << 20
 // name finishes the removal. An absent directory is no error.
 func (e *Engine) Remove(ctx context.Context, directory string, pacer pacing.Pacer) error {
 	removed := strings.TrimSuffix(directory, RemovedSuffix) + RemovedSuffix
+	e.newClones.Delete(directory)
 	err := e.removeDirectory(ctx, removed, pacer)
 	if err == nil && directory != removed {
 		if err = ignoreNotExist(e.fs.Rename(directory, removed)); err == nil {
@@ -62,6 +63,9 @@ func (e *Engine) removeFile(path string, meter *pacingMeter) error {
 	info, err := e.fs.Stat(path)
 	if err != nil {
 		return err
+	}
+	if info.IsDir() {
+		return e.removeDirectory(meter.ctx, path, meter.pacer)
 	}
 	sizeBytes := info.Size()
 	if status, isReal := info.Sys().(*syscall.Stat_t); isReal && status.Nlink == 1 && isRegularFile(path) {

@@ -9,8 +9,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// ErrSnapshotDamaged is returned for a Snapshot whose store has had a damaged key range replaced.
-var ErrSnapshotDamaged = errors.New("a damaged key range of the store was replaced")
+// ErrSnapshotDamaged is returned for a Snapshot whose store has had a key range removed or replaced.
+var ErrSnapshotDamaged = errors.New("its range was split or merged, or a damaged part of it was replaced")
 
 // Snapshot is one version of a store, for reads over a long time. Unlike a View, it is safe for concurrent use, pins
 // only the values that are overwritten or deleted, and does not delay Store.Close, which closes it.
@@ -63,7 +63,7 @@ func (s *Snapshot) GetStore() *Store { return s.store }
 // GetState returns the state at the snapshot, which the caller must not modify.
 func (s *Snapshot) GetState() *clusterpb.StoreState { return s.state }
 
-// CheckIntact returns ErrSnapshotDamaged once a range repair has removed records from the snapshot.
+// CheckIntact returns ErrSnapshotDamaged once a split, a merge or a range repair has removed records from the snapshot.
 func (s *Snapshot) CheckIntact() error {
 	if s.store.replacementCount.Load() != s.replacementCount {
 		return ErrSnapshotDamaged

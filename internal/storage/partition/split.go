@@ -40,7 +40,11 @@ func (d Directory) CloneStore(source move.Store, id uint64) error {
 	if err := s.writeCheckpoint(temporaryPath); err != nil {
 		return err
 	}
-	return d.renameDurably(temporaryPath, path)
+	err := d.renameDurably(temporaryPath, path)
+	if err == nil && len(s.rejectedTables) == 0 && s.GetDamagedTableCount() == 0 {
+		d.Engine.newClones.Store(path, true)
+	}
+	return err
 }
 
 func (s *Store) writeCheckpoint(path string) error {
@@ -56,7 +60,7 @@ func (s *Store) writeCheckpoint(path string) error {
 	if err := s.flushDatabase(); err != nil {
 		return err
 	}
-	if err := s.database.Checkpoint(path); errors.Is(err, fs.ErrNotExist) {
+	if err := s.runCheckpoint(path); errors.Is(err, fs.ErrNotExist) {
 		return s.classifyError(fmt.Errorf("%w: %w", ErrDamaged, err))
 	} else if err != nil {
 		return s.classifyError(err)
@@ -89,12 +93,28 @@ func (d Directory) HasClone(id uint64) (bool, error) {
 
 // InstallClone implements move.SplittingStorage.
 func (d Directory) InstallClone(id uint64) error {
-	return d.renameDurably(d.getClonePath(id), d.getStorePath(id))
+	_, isNew := d.Engine.newClones.LoadAndDelete(d.getClonePath(id))
+	err := d.renameDurably(d.getClonePath(id), d.getStorePath(id))
+	if err == nil && isNew {
+		d.Engine.newClones.Store(d.getStorePath(id), true)
+	}
+	return err
 }
 
 // RemoveClone implements move.SplittingStorage.
 func (d Directory) RemoveClone(ctx context.Context, id uint64, pacer pacing.Pacer) error {
 	return d.Engine.Remove(ctx, d.getClonePath(id), pacer)
+}
+
+// NewPreparation implements move.PreparingStore.
+func (s *Store) NewPreparation(kind clusterpb.Preparation) move.Preparation {
+	switch kind {
+	case clusterpb.Preparation_PREPARATION_SPLIT:
+		return &splitPreparation{store: s}
+	case clusterpb.Preparation_PREPARATION_MERGE:
+		return &mergePreparation{store: s}
+	}
+	return nil
 }
 
 // Narrow implements move.SplittableStore. It ends the store's open exports and snapshots.
@@ -104,8 +124,14 @@ func (s *Store) Narrow(update func(state *clusterpb.StoreState) error) error {
 		if err := update(state); err != nil {
 			return err
 		}
+		// Whoever releases the last reference to the excised tables evicts each one from the caches. No request waits for this view.
+		view, err := s.NewView()
+		if err != nil {
+			return err
+		}
+		defer func() { go view.Close() }()
 		start, end := state.Bounds.GetStartKey(), state.Bounds.GetEndKey()
-		hasNewEnd := !bytes.Equal(end, previous.Bounds.GetEndKey())
+		hasNewEnd := len(end) > 0 && !bytes.Equal(end, previous.Bounds.GetEndKey())
 		switch {
 		case bytes.Equal(start, previous.Bounds.GetStartKey()):
 		case !hasNewEnd:

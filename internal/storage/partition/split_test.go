@@ -17,6 +17,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -121,6 +122,47 @@ func TestCloneOfAReopenedStoreHasItsRecords(t *testing.T) {
 	source.writeRandom(newRandom(1), 20)
 	requireNoError(t, source.Flush())
 	source.cloneAfterPowerLoss().openClone().requireContent(source.model)
+}
+
+func TestCloneHasExactlyTheTablesOfItsStoreDespiteOutdatedLinks(t *testing.T) {
+	t.Parallel()
+	source := newSource(t)
+	for _, compacts := range []bool{false, true} {
+		source.writeRandom(newRandom(1), 20)
+		requireNoError(t, source.Flush())
+		preparation := source.NewPreparation(clusterpb.Preparation_PREPARATION_SPLIT)
+		requireNoError(t, preparation.Advance(t.Context(), unpaced, unpaced))
+		if source.writeRandom(newRandom(2), 20); compacts {
+			source.compactAll()
+		}
+		clone := source.openClone()
+		preparation.Close()
+		clone.requireContent(source.model)
+		tables, err := clone.listTables()
+		names, listErr := clone.fs.List(clone.directory)
+		requireNoError(t, errors.Join(err, listErr))
+		if compacts && len(slices.DeleteFunc(names, func(name string) bool { return !isTableName(name) })) != len(tables) {
+			t.Errorf("the clone has the files %q for %d tables", names, len(tables))
+		}
+		clone.cloneAfterPowerLoss().requireContent(source.model)
+	}
+}
+
+func TestUnusedLinksAreRemoved(t *testing.T) {
+	t.Parallel()
+	source := newSource(t)
+	source.writeRandom(newRandom(1), 20)
+	preparation := source.NewPreparation(clusterpb.Preparation_PREPARATION_SPLIT)
+	requireNoError(t, errors.Join(source.Flush(), preparation.Advance(t.Context(), unpaced, unpaced), durablefs.SyncDirectory(source.fs, source.directory)))
+	restarted := source.cloneAfterPowerLoss()
+	preparation.Close()
+	for _, store := range []*testStore{source, restarted} {
+		if _, err := store.fs.Stat(store.getPreparedLinksPath()); ignoreNotExist(err) != nil || err == nil {
+			t.Errorf("the prepared links remain: %v", err)
+		}
+	}
+	requireNoError(t, source.NewPreparation(clusterpb.Preparation_PREPARATION_SPLIT).Advance(t.Context(), unpaced, unpaced))
+	requireNoError(t, errors.Join(source.Close(), source.engine.Remove(t.Context(), source.directory, unpaced)))
 }
 
 func TestSplitEndsCachedRecordsAndSnapshots(t *testing.T) {
@@ -244,10 +286,13 @@ func TestFindMiddleKey(t *testing.T) {
 func BenchmarkSplit(b *testing.B) {
 	for _, tableCount := range []int{64, 4000, 64_000} {
 		b.Run(fmt.Sprint("tables=", tableCount), func(b *testing.B) {
-			var lowerDuration, upperDuration time.Duration
+			var preparationDuration, lowerDuration, upperDuration time.Duration
 			for b.Loop() {
 				b.StopTimer()
 				lower, key := newStoreWithTables(b, tableCount), []byte(formatKey(tableCount/2))
+				preparedAt := time.Now()
+				requireNoError(b, lower.NewPreparation(clusterpb.Preparation_PREPARATION_SPLIT).Advance(b.Context(), unpaced, unpaced))
+				preparationDuration += time.Since(preparedAt)
 				b.StartTimer()
 				directory, startedAt := Directory{Engine: lower.engine, Path: lower.fs.PathDir(lower.directory)}, time.Now()
 				requireNoError(b, directory.CloneStore(lower.Store, upperStoreID))
@@ -265,6 +310,7 @@ func BenchmarkSplit(b *testing.B) {
 				lowerDuration += time.Since(startedAt)
 				requireNoError(b, <-upperResult)
 			}
+			b.ReportMetric(float64(preparationDuration.Milliseconds())/float64(b.N), "preparation-ms")
 			b.ReportMetric(float64(lowerDuration.Milliseconds())/float64(b.N), "lower-ms")
 			b.ReportMetric(float64(upperDuration.Milliseconds())/float64(b.N), "upper-ms")
 		})

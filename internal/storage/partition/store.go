@@ -21,6 +21,8 @@ type Store struct {
 	logger    *slog.Logger
 	// isReadOnly is true for a superseded store, which only exports.
 	isReadOnly bool
+	// isNewClone is true if this process has just cloned the directory from an intact store, so the open checks no file.
+	isNewClone bool
 
 	// state is immutable, and equals the stored state while sequence is even, apart from a volatile RecordCheck.
 	state atomic.Pointer[clusterpb.StoreState]
@@ -41,6 +43,10 @@ type Store struct {
 	scrub          scrubState
 	cachedResults  cachedResults
 	snapshots      openSnapshots
+	preparedLinks  preparedLinks
+
+	// linkedCheckpoint is nil except during a checkpoint that uses the prepared links.
+	linkedCheckpoint atomic.Pointer[linkedCheckpoint]
 
 	// writeCheckWorkers bounds the concurrent reads of CheckWriteInputs, each of which holds a block.
 	writeCheckWorkers *semaphore.Weighted
@@ -58,6 +64,8 @@ type Store struct {
 	// snapshots. A read therefore starts under replacementMutex, and a snapshot ends when replacementCount changes.
 	replacementMutex sync.RWMutex
 	replacementCount atomic.Uint64
+	// mergeMutex is held throughout Merge. A preparation opens its views under it, so it sees no state between the steps.
+	mergeMutex sync.Mutex
 
 	// flushErrors holds the error of a background flush until flushDatabase reads it.
 	flushErrors chan error

@@ -78,6 +78,10 @@ func (s *Store) newView(hasSnapshot bool) (*View, error) {
 			return nil, s.classifyError(err)
 		}
 	}
+	if view.state.HasUnmergedRecords {
+		view.Close()
+		return nil, errUnmergedRecords
+	}
 	return view, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
@@ -29,7 +30,15 @@ func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
 	if len(writes) == 0 {
 		return nil, nil
 	}
-	defer s.writeRate.addWorkSince(time.Now())
+	// The next batch grows meanwhile, so the partition loses no throughput. See journal/hot-sources.md.
+	workFraction := 1.0
+	if hasLowPriority := s.engine.hasLowPriority; hasLowPriority != nil && hasLowPriority(writes[0].Write.GetPartition()) {
+		pacing.YieldToRequests()
+		workFraction = computeMarginalFraction(writes)
+	}
+	defer func(startedAt time.Time) {
+		s.writeRate.workTime.Add(int64(workFraction * float64(time.Since(startedAt))))
+	}(time.Now())
 	results := make([]WriteResult, len(writes))
 	err := s.runMutation(func(state *clusterpb.StoreState) error {
 		writer, err := s.newRecordWriter(state, writes)

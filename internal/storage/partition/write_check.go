@@ -28,7 +28,9 @@ func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) er
 		return err
 	}
 	defer s.writeCheckWorkers.Release(int64(workerCount))
-	defer s.writeRate.addWorkSince(time.Now())
+	// The time in the run queue is no work. It would make a write cost more of its fair share the busier the node is.
+	startedAt, queuedTime := time.Now(), time.Duration(0)
+	defer func() { s.writeRate.addWorkSince(startedAt.Add(queuedTime)) }()
 	if err := s.acquire(); err != nil {
 		return err
 	}
@@ -38,7 +40,7 @@ func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) er
 	}
 	// The record cache and the key filters can hide damage that the other replicas would meet.
 	if s.GetDamagedTableCount() == 0 {
-		if err := s.classifyError(s.readKeys(keys, workerCount)); !errors.Is(err, ErrRangeDamaged) {
+		if err := s.classifyError(s.readKeys(keys, workerCount, &queuedTime)); !errors.Is(err, ErrRangeDamaged) {
 			return err
 		}
 	}
@@ -55,8 +57,8 @@ func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) er
 	return nil
 }
 
-// readKeys reads the records of keys, and discards them.
-func (s *Store) readKeys(keys [][]byte, workerCount int) error {
+// readKeys reads the records of keys, and discards them. With one worker, it sets queuedTime to its waits for the scheduler.
+func (s *Store) readKeys(keys [][]byte, workerCount int, queuedTime *time.Duration) error {
 	if workerCount > 1 {
 		// The filter excludes nearly every key of a load, so those are not sorted.
 		records, _ := mergeEqualKeys(s.loadFilter.listCandidateKeys(keys))
@@ -73,9 +75,17 @@ func (s *Store) readKeys(keys [][]byte, workerCount int) error {
 	}
 	// A write keeps its goroutine until it has applied, so a busy node starts many. Growing the stack of each for Pebble
 	// would cost as much as the read.
-	result := make(chan error, 1)
-	s.engine.recordReaders.Start(func() { result <- s.visitKeys(keys[firstUncached:]) })
-	return <-result
+	result, submittedAt := make(chan error, 1), time.Now()
+	var readTime time.Duration
+	s.engine.recordReaders.Start(func() {
+		startedAt := time.Now()
+		err := s.visitKeys(keys[firstUncached:])
+		readTime = time.Since(startedAt)
+		result <- err
+	})
+	err := <-result
+	*queuedTime = time.Since(submittedAt) - readTime
+	return err
 }
 
 func (s *Store) visitKeys(keys [][]byte) error {

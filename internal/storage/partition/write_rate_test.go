@@ -1,9 +1,13 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 func TestWriteRateFollowsTheWrites(t *testing.T) {
@@ -32,5 +36,18 @@ func TestWriteRateCountsChangesButNotChunks(t *testing.T) {
 	source.write(newPut("second", make([]byte, 1<<20)))
 	if destination.catchUp(source); destination.GetWriteRate() == 0 {
 		t.Error("the destination's rate is 0 after a change batch")
+	}
+}
+
+func TestOnlyASmallBatchIsMostlyOverhead(t *testing.T) {
+	for _, test := range []struct {
+		writeCount, valueBytes   int
+		minFraction, maxFraction float64
+	}{{1, 100, 0.05, 0.2}, {500, 100, 0.95, 1}, {1, 1 << 20, 0.95, 1}} {
+		write := &clusterpb.Write{Mutations: []*bulkmoverpb.Mutation{{Key: []byte("key"), Value: make([]byte, test.valueBytes)}}}
+		fraction := computeMarginalFraction(slices.Repeat([]IndexedWrite{{Write: write}}, test.writeCount))
+		if fraction < test.minFraction || fraction > test.maxFraction {
+			t.Errorf("with %+v, the marginal fraction is %.2f", test, fraction)
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// See journal/bug-burst-leaves-log-without-spare-space.md.
+// See journal/bugs/disk-space.md#burst-leaves-log-without-spare-space.
 func TestSegmentThatABurstAddsIsAllocatedInFull(t *testing.T) {
 	t.Parallel()
 	withoutZeroFill := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {

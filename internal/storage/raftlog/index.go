@@ -2,8 +2,6 @@ package raftlog
 
 import (
 	"sort"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // span locates the entries [firstIndex, endIndex), which have one term. The entry records in
@@ -90,42 +88,4 @@ func (x *entryIndex) shrinkSpan(s *span, firstIndex, endIndex uint64) {
 	sizeBytes := s.sizeBytes * (endIndex - firstIndex) / (s.endIndex - s.firstIndex)
 	x.sizeBytes -= s.sizeBytes - sizeBytes
 	s.firstIndex, s.endIndex, s.sizeBytes = firstIndex, endIndex, sizeBytes
-}
-
-// cachedEntryOverheadBytes approximates the heap size of a cached entry without its data.
-const cachedEntryOverheadBytes = 160
-
-type cachedEntry struct {
-	entry *raftpb.Entry
-	// endOffset is the end of the entry's record.
-	endOffset    uint64
-	payloadBytes uint64
-}
-
-// tailCache holds a suffix of the log that includes every entry that is not yet in a file.
-type tailCache struct {
-	entries   []cachedEntry
-	sizeBytes uint64
-}
-
-func (c *tailCache) addEntry(added cachedEntry) {
-	for count := len(c.entries); count > 0 && c.entries[count-1].entry.GetIndex() >= added.entry.GetIndex(); count-- {
-		c.clearEntry(count - 1)
-		c.entries = c.entries[:count-1]
-	}
-	c.entries = append(c.entries, added)
-	c.sizeBytes += added.payloadBytes + cachedEntryOverheadBytes
-}
-
-// evictWhile evicts the oldest entry for as long as shouldEvict accepts it.
-func (c *tailCache) evictWhile(shouldEvict func(oldest cachedEntry) bool) {
-	for len(c.entries) > 0 && shouldEvict(c.entries[0]) {
-		c.clearEntry(0)
-		c.entries = c.entries[1:]
-	}
-}
-
-func (c *tailCache) clearEntry(position int) {
-	c.sizeBytes -= c.entries[position].payloadBytes + cachedEntryOverheadBytes
-	c.entries[position] = cachedEntry{}
 }

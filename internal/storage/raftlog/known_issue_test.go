@@ -9,7 +9,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
-// See journal/bug-damaged-log-discarded-whole.md.
+// See journal/bugs/old-disks.md#damaged-log-discarded-whole.
 func TestKnownIssueDamagedLastSyncBeforeACrashIsNotRepaired(t *testing.T) {
 	original := vfs.NewCrashableMem()
 	peer := openTestLog(t, original)

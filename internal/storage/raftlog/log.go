@@ -91,9 +91,7 @@ func (l *Log) bufferEntries(hardState *raftpb.HardState, entries []*raftpb.Entry
 	for i, entry := range entries {
 		offset, sizeBytes := records[i].offset, records[i].sizeBytes
 		l.index.addEntry(entry.GetIndex(), entry.GetTerm(), offset, sizeBytes)
-		l.cache.addEntry(cachedEntry{
-			entry: entry, endOffset: offset + sizeBytes, payloadBytes: sizeBytes - headerBytes,
-		})
+		l.cache.addEntry(newCachedEntry(entry, offset+sizeBytes, sizeBytes-headerBytes))
 	}
 	if hasHardState {
 		l.hardState = hardState

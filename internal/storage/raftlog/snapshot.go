@@ -65,7 +65,7 @@ func (l *Log) Truncate(snapshot *raftpb.Snapshot) error {
 	l.mutex.Lock()
 	l.snapshot = m.snapshot
 	l.index.dropPrefix(index)
-	l.cache.evictWhile(func(oldest cachedEntry) bool { return oldest.entry.GetIndex() <= index })
+	l.cache.evictWhile(func(oldest cachedEntry) bool { return oldest.index <= index })
 	l.mutex.Unlock()
 	l.appendMutex.Unlock()
 	return l.releaseSegments(m)

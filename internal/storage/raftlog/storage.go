@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -137,11 +138,12 @@ func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 		}
 		spans = spans[count:]
 	}
+	collector.entries = slices.Grow(collector.entries, len(cached))
 	for _, current := range cached {
 		if !collector.reserveBytes(current.payloadBytes) {
 			break
 		}
-		collector.entries = append(collector.entries, current.entry)
+		collector.entries = append(collector.entries, current.getMessage())
 	}
 	return collector.entries, nil
 }
@@ -177,12 +179,14 @@ func (l *Log) locateEntries(low, high, maxBytes uint64) (spans []span, cached []
 			return spans, nil, nil
 		}
 	}
-	for ; index < high && minimumBytes <= maxBytes; index++ {
-		current := l.cache.entries[index-firstCachedIndex]
-		minimumBytes += current.payloadBytes
-		cached = append(cached, current)
+	if index >= high {
+		return spans, nil, nil
 	}
-	return spans, cached, nil
+	firstPosition := index - firstCachedIndex
+	for ; index < high && minimumBytes <= maxBytes; index++ {
+		minimumBytes += l.cache.entries[index-firstCachedIndex].payloadBytes
+	}
+	return spans, slices.Clone(l.cache.entries[firstPosition : index-firstCachedIndex]), nil
 }
 
 // NeedsDiskRead reports whether the log has the entry at index, and not in its cache.

@@ -105,7 +105,7 @@ func (w *writer) appendBatch(records []record) error {
 		buffer = append(buffer[:start+headerBytes], current.data...)
 		if current.message != nil {
 			var err error
-			if buffer, err = (proto.MarshalOptions{}).MarshalAppend(buffer, current.message); err != nil {
+			if buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(buffer, current.message); err != nil {
 				return fmt.Errorf("encode record: %w", err)
 			}
 		}

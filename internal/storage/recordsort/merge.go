@@ -50,7 +50,7 @@ func (s *Sorter) GetMergeMemoryBytes() int {
 // VisitRecords calls visit with the latest record of each key, in key order. The key and value are valid only during the call.
 func (r Range) VisitRecords(ctx context.Context, visit func(key, value []byte) error) error {
 	var longValue []byte
-	return mergeRuns(ctx, r.runs, r.Start, r.End, func(next record) (err error) {
+	return mergeRuns(ctx, r.runs, r.Start, r.End, func(next *record) (err error) {
 		if !next.isReference {
 			return visit(next.key, next.value)
 		}
@@ -62,7 +62,7 @@ func (r Range) VisitRecords(ctx context.Context, visit func(key, value []byte) e
 }
 
 // mergeRuns visits the latest record of each key in [start, end).
-func mergeRuns(ctx context.Context, runs []*run, start, end []byte, visit func(record) error) error {
+func mergeRuns(ctx context.Context, runs []*run, start, end []byte, visit func(*record) error) error {
 	if len(runs) == 0 {
 		return nil
 	}
@@ -76,15 +76,15 @@ func mergeRuns(ctx context.Context, runs []*run, start, end []byte, visit func(r
 	}
 	tree := newLoserTree(cursors)
 	for count := 0; ; count++ {
-		first := cursors[tree.nodes[0]]
+		first := cursors[tree.nodes[0].cursorIndex]
 		if first.current.key == nil || end != nil && bytes.Compare(first.current.key, end) >= 0 {
 			return nil
 		}
 		if count%1024 == 0 && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if count == 0 || !bytes.Equal(first.current.key, previousKey) {
-			if err := visit(first.current); err != nil {
+		if count == 0 || tree.nodes[0].code != equalKeyCode {
+			if err := visit(&first.current); err != nil {
 				return err
 			}
 			previousKey = append(previousKey[:0], first.current.key...)
@@ -92,54 +92,6 @@ func mergeRuns(ctx context.Context, runs []*run, start, end []byte, visit func(r
 		if err := first.advance(&scratch); err != nil {
 			return err
 		}
-		tree.replayWinner()
+		tree.replayWinner(previousKey)
 	}
-}
-
-// loserTree finds the first of several cursors with one comparison for each level; a heap needs two.
-type loserTree struct {
-	cursors []*cursor
-	// nodes[0] is the index of the first cursor, and nodes[n] that of the loser between its children 2n and 2n+1.
-	// Cursor i is the leaf len(cursors)+i.
-	nodes []int
-}
-
-func newLoserTree(cursors []*cursor) *loserTree {
-	t := &loserTree{cursors: cursors, nodes: make([]int, len(cursors))}
-	t.nodes[0] = t.buildSubtree(1)
-	return t
-}
-
-// buildSubtree returns the winner below node.
-func (t *loserTree) buildSubtree(node int) int {
-	if node >= len(t.cursors) {
-		return node - len(t.cursors)
-	}
-	winner, loser := t.buildSubtree(2*node), t.buildSubtree(2*node+1)
-	if t.isBefore(loser, winner) {
-		winner, loser = loser, winner
-	}
-	t.nodes[node] = loser
-	return winner
-}
-
-// replayWinner restores the tree after the first cursor has advanced.
-func (t *loserTree) replayWinner() {
-	winner := t.nodes[0]
-	for node := (winner + len(t.cursors)) / 2; node > 0; node /= 2 {
-		if t.isBefore(t.nodes[node], winner) {
-			winner, t.nodes[node] = t.nodes[node], winner
-		}
-	}
-	t.nodes[0] = winner
-}
-
-// isBefore orders cursors by key, and then the latest record first.
-func (t *loserTree) isBefore(a, b int) bool {
-	first, second := &t.cursors[a].current, &t.cursors[b].current
-	if first.key == nil || second.key == nil {
-		return first.key != nil
-	}
-	order := bytes.Compare(first.key, second.key)
-	return order < 0 || order == 0 && first.sequence > second.sequence
 }

@@ -15,6 +15,8 @@ import (
 // valueFile, and its record holds a reference.
 const maxInlineValueBytes = 8 << 10
 
+const sequenceBytes = 8
+
 var errDamagedFile = errors.New("a temporary file of the sort is damaged")
 
 // record is a key's value, or the reference to it, with its position in the input.
@@ -22,39 +24,43 @@ type record struct {
 	key, value  []byte
 	sequence    uint64
 	isReference bool
+	// encoded is the input of decode.
+	encoded []byte
 }
 
 // getMaxSize returns an upper bound on the length of the record's encoding.
-func (r record) getMaxSize() int { return len(r.key) + len(r.value) + 3*binary.MaxVarintLen64 }
+func (r *record) getMaxSize() int {
+	return len(r.key) + len(r.value) + 2*binary.MaxVarintLen32 + sequenceBytes
+}
 
-func appendRecord(output []byte, r record) []byte {
+func appendRecord(output []byte, r *record) []byte {
 	output = append(binary.AppendUvarint(output, uint64(len(r.key))), r.key...)
 	valueHeader := uint64(len(r.value)) << 1
 	if r.isReference {
 		valueHeader |= 1
 	}
 	output = append(binary.AppendUvarint(output, valueHeader), r.value...)
-	return binary.AppendUvarint(output, r.sequence)
+	return binary.LittleEndian.AppendUint64(output, r.sequence)
 }
 
-// decodeKey and decodeRecord read what appendRecord wrote. Their callers have verified it by a checksum.
+// decodeKey and decode read what appendRecord wrote. Their callers have verified it by a checksum.
 func decodeKey(data []byte) (key, rest []byte) {
 	keyBytes, start := binary.Uvarint(data)
 	return data[start : start+int(keyBytes)], data[start+int(keyBytes):]
 }
 
-func decodeRecord(data []byte) (r record, rest []byte) {
-	r.key, data = decodeKey(data)
-	valueHeader, start := binary.Uvarint(data)
+func (r *record) decode(encoded []byte) (rest []byte) {
+	r.key, rest = decodeKey(encoded)
+	valueHeader, start := binary.Uvarint(rest)
 	end := start + int(valueHeader>>1)
-	r.value, r.isReference = data[start:end], valueHeader&1 != 0
-	sequence, sequenceBytes := binary.Uvarint(data[end:])
-	r.sequence = sequence
-	return r, data[end+sequenceBytes:]
+	r.value, r.isReference, r.sequence = rest[start:end], valueHeader&1 != 0, binary.LittleEndian.Uint64(rest[end:])
+	rest = rest[end+sequenceBytes:]
+	r.encoded = encoded[:len(encoded)-len(rest)]
+	return rest
 }
 
 // getLogicalBytes returns the length of the key and the value.
-func (r record) getLogicalBytes() int64 {
+func (r *record) getLogicalBytes() int64 {
 	if r.isReference {
 		return int64(len(r.key)) + int64(binary.LittleEndian.Uint64(r.value[8:]))
 	}
@@ -67,17 +73,19 @@ type valueFile struct {
 	size atomic.Int64
 }
 
-func (f *valueFile) newRecord(key, value []byte, sequence uint64) (record, error) {
+// storeLongValue replaces the value of r by a reference, if it is longer than maxInlineValueBytes.
+func (f *valueFile) storeLongValue(r *record) error {
+	value := r.value
 	if len(value) <= maxInlineValueBytes {
-		return record{key: key, value: value, sequence: sequence}, nil
+		return nil
 	}
 	offset := f.size.Add(int64(len(value))) - int64(len(value))
-	reference := make([]byte, 0, 24)
+	r.value, r.isReference = make([]byte, 0, 24), true
 	for _, field := range []uint64{uint64(offset), uint64(len(value)), xxh3.Hash(value)} {
-		reference = binary.LittleEndian.AppendUint64(reference, field)
+		r.value = binary.LittleEndian.AppendUint64(r.value, field)
 	}
 	_, err := f.file.WriteAt(value, offset)
-	return record{key: key, value: reference, sequence: sequence, isReference: true}, err
+	return err
 }
 
 // readValue reads the value of reference, into scratch if it fits.

@@ -55,7 +55,7 @@ type runWriter struct {
 }
 
 // writeRun writes the records that visitRecords yields.
-func writeRun(directory string, visitRecords func(visit func(record) error) error) (*run, error) {
+func writeRun(directory string, visitRecords func(visit func(*record) error) error) (*run, error) {
 	file, err := durablefs.CreateUnlinkedFile(directory)
 	if err != nil {
 		return nil, err
@@ -73,12 +73,12 @@ func writeRun(directory string, visitRecords func(visit func(record) error) erro
 	return w.run, nil
 }
 
-func (w *runWriter) add(r record) error {
+func (w *runWriter) add(r *record) error {
 	if len(w.block) == 0 {
 		w.indexBlock(r.key)
 	}
 	w.run.index[len(w.run.index)-1].logicalBytes += r.getLogicalBytes()
-	if w.block = appendRecord(w.block, r); len(w.block) < runBlockBytes {
+	if w.block = append(w.block, r.encoded...); len(w.block) < runBlockBytes {
 		return nil
 	}
 	return w.writeBlock()
@@ -151,7 +151,7 @@ func (c *cursor) advance(scratch *[]byte) error {
 			return err
 		}
 	}
-	c.current, c.rest = decodeRecord(c.rest)
+	c.rest = c.current.decode(c.rest)
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/cpu"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 )
@@ -123,26 +124,34 @@ func (s *Sorter) Close() error {
 }
 
 func (s *Sorter) runWorker(capacity int) {
-	buffer := &sortBuffer{capacity: capacity}
-	var sequence uint64
+	// Each record changes these, so no other worker's may share their cache lines.
+	state := new(struct {
+		_        cpu.CacheLinePad
+		buffer   sortBuffer
+		sequence uint64
+		_        cpu.CacheLinePad
+	})
+	buffer := &state.buffer
+	buffer.capacity = capacity
 	add := func(key, value []byte) error {
-		record, err := s.values.newRecord(key, value, sequence)
-		if sequence++; err == nil && !buffer.hasRoom(record) {
+		added := &record{key: key, value: value, sequence: state.sequence}
+		err := s.values.storeLongValue(added)
+		if state.sequence++; err == nil && !buffer.hasRoom(added) {
 			err = s.writeBuffer(buffer)
 		}
 		if err == nil {
-			buffer.add(record)
+			buffer.add(added)
 		}
 		return err
 	}
 	for task := range s.tasks {
-		if sequence = task.sequence; s.getFailure(sequence) == nil {
+		if state.sequence = task.sequence; s.getFailure(task.sequence) == nil {
 			s.recordFailure(task.sequence, task.run(add))
 		}
 		s.queuedBytes.Release(task.queuedBytes)
 	}
 	if s.getFailure(^uint64(0)) == nil {
-		s.recordFailure(sequence, s.writeBuffer(buffer))
+		s.recordFailure(state.sequence, s.writeBuffer(buffer))
 	}
 }
 
@@ -166,7 +175,7 @@ func (s *Sorter) recordFailure(sequence uint64, err error) {
 
 // writeBuffer empties buffer into a run, and merges the levels that this fills.
 func (s *Sorter) writeBuffer(buffer *sortBuffer) error {
-	if len(buffer.entries) == 0 {
+	if buffer.entryCount == 0 {
 		return nil
 	}
 	output, err := writeRun(s.options.Directory, buffer.drainSorted)
@@ -175,7 +184,7 @@ func (s *Sorter) writeBuffer(buffer *sortBuffer) error {
 		if inputs == nil {
 			return nil
 		}
-		output, err = writeRun(s.options.Directory, func(visit func(record) error) error {
+		output, err = writeRun(s.options.Directory, func(visit func(*record) error) error {
 			return mergeRuns(s.ctx, inputs, nil, nil, visit)
 		})
 		_ = closeRuns(inputs) // An unlinked file has nothing left to lose.

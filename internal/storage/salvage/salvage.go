@@ -28,7 +28,9 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/filesystem"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
+	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
+	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
 
 // Directory is a locked data directory whose log has been replayed into a catalog.
@@ -46,6 +48,8 @@ type Directory struct {
 	// For a store that the log splits off, they begin with those of its parent.
 	requiredIndexes map[uint64]uint64
 	commands        map[uint64][]storeCommand
+	// mergeSources has the source of each merge in the log, by index. Its commands are complete.
+	mergeSources map[uint64]Partition
 }
 
 // storeCommand is the log entry at index, for the store with storeID.
@@ -56,7 +60,7 @@ func Open(path, temporaryParent string) (_ *Directory, err error) {
 	if _, err := os.Stat(filepath.Join(path, "node.json")); err != nil {
 		return nil, fmt.Errorf("%s is not a node's data directory: %w", path, err)
 	}
-	d := &Directory{path: path, commands: map[uint64][]storeCommand{}}
+	d := &Directory{path: path, commands: map[uint64][]storeCommand{}, mergeSources: map[uint64]Partition{}}
 	if d.lock, err = vfs.Default.Lock(filepath.Join(path, "LOCK")); err != nil {
 		return nil, fmt.Errorf("cannot lock data directory %s; its node is running or it is not writable: %w",
 			path, err)
@@ -137,6 +141,9 @@ func (d *Directory) replayLog() error {
 }
 
 func (d *Directory) recordCommand(index uint64, command *clusterpb.Command, effect catalog.Effect) {
+	if merge := command.GetMergePartitions(); merge != nil {
+		d.mergeSources[index] = Partition{Name: merge.UpperPartition, storeID: d.catalog.FindMergeSource(index)}
+	}
 	if id := effect.SecondStoreID; id != 0 {
 		if command.GetSplitPartition() != nil {
 			d.requiredIndexes[id], d.commands[id] = d.requiredIndexes[effect.StoreID], slices.Clone(d.commands[effect.StoreID])
@@ -209,7 +216,7 @@ func (d *Directory) ListPartitions() []Partition {
 // If damage keeps a command from applying, it calls read with the state before that command, and then fails.
 // It may be called once for each partition.
 func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read func(*partition.View) error) error {
-	engine := partition.NewEngine(partition.EngineConfig{Logger: slog.New(slog.DiscardHandler)})
+	engine := newEngine()
 	defer engine.Close()
 	store, err := d.openStore(engine, selected)
 	if err != nil {
@@ -235,6 +242,32 @@ func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read 
 	return errors.Join(read(view), replayErr)
 }
 
+func newEngine() *partition.Engine {
+	return partition.NewEngine(partition.EngineConfig{Logger: slog.New(slog.DiscardHandler)})
+}
+
+// applyMerge gives target the records of the source of the merge at index.
+func (d *Directory) applyMerge(ctx context.Context, target *partition.Store, index uint64) error {
+	engine := newEngine()
+	defer engine.Close()
+	source, err := d.openStore(engine, d.mergeSources[index])
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if err := d.replayStore(ctx, d.mergeSources[index], source); err != nil {
+		return fmt.Errorf("the merged range %q: %w", d.mergeSources[index].Name, err)
+	}
+	prepared := source.NewPreparation(clusterpb.Preparation_PREPARATION_MERGE)
+	defer prepared.Close()
+	if err := prepared.Advance(ctx, pacing.Unlimited{}, pacing.Unlimited{}); err != nil {
+		return err
+	}
+	return target.Merge(prepared, func(state, sourceState *clusterpb.StoreState) error {
+		return storemachine.ApplyMerge(state, index, sourceState)
+	})
+}
+
 func (d *Directory) replayStore(ctx context.Context, selected Partition, store *partition.Store) error {
 	if selected.IsSuperseded {
 		return nil
@@ -249,7 +282,7 @@ func (d *Directory) replayStore(ctx context.Context, selected Partition, store *
 		if logged.index <= store.GetState().AppliedIndex {
 			continue
 		}
-		if err := errors.Join(d.applyCommand(store, logged, areas), ctx.Err()); err != nil {
+		if err := errors.Join(d.applyCommand(ctx, store, logged, areas), ctx.Err()); err != nil {
 			return fmt.Errorf("apply index %d: %w", logged.index, err)
 		}
 	}
@@ -257,13 +290,16 @@ func (d *Directory) replayStore(ctx context.Context, selected Partition, store *
 }
 
 // applyCommand adds the copy of the staged files that logged needs to areas, by store ID.
-func (d *Directory) applyCommand(store *partition.Store, logged storeCommand, areas map[uint64]*staging.Area) error {
+func (d *Directory) applyCommand(ctx context.Context, store *partition.Store, logged storeCommand, areas map[uint64]*staging.Area) error {
 	command, err := replica.ReadLogCommand(d.log, logged.index)
 	if err != nil {
 		return err
 	}
 	if command.GetSplitPartition() != nil || command.GetAdjustDigest() != nil {
 		return store.ApplySplitCommand(logged.storeID, logged.index, command)
+	}
+	if command.GetMergePartitions() != nil {
+		return d.applyMerge(ctx, store, logged.index)
 	}
 	if command.GetIngest() != nil && areas[logged.storeID] == nil {
 		stagedDirectory, err := d.copySubdirectory("staging", strconv.FormatUint(logged.storeID, 10))

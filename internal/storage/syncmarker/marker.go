@@ -2,7 +2,7 @@
 //
 // Nothing on a disk can show that the disk is an earlier copy of itself. A marker is a file on tmpfs, so it outlasts
 // the node's process, is in no copy of the disk, and is lost with the host's memory. A log that reaches its marker
-// therefore has all that the node has acknowledged. See journal/bug-old-disk-votes.md.
+// therefore has all that the node has acknowledged. See journal/bugs/old-disks.md#old-disk-votes.
 package syncmarker
 
 import (

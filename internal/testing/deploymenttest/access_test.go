@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -45,6 +46,8 @@ var permittedRoles = map[string][]string{
 	"/bulkmover.v1.Admin/CancelMove":                                 {"admin", "node"},
 	"/bulkmover.cluster.v1.Backup/WatchStore":                        {"admin", "node"},
 	"/bulkmover.cluster.v1.Peer/GetGroupStatus":                      {"node"},
+	"/bulkmover.cluster.v1.SpareRegistry/AnnounceSpare":              {"node"},
+	"/bulkmover.cluster.v1.SpareRegistry/SetAnnouncements":           {"node"},
 	"/bulkmover.cluster.v1.ProgressRecorder/GetGroupProgress":        {"node"},
 	"/bulkmover.cluster.v1.RaftTransport/Send":                       {"node"},
 }
@@ -158,8 +161,8 @@ func TestEachServiceChecksTheCertificate(t *testing.T) {
 			connection := openConnection(t, node.Address, credentials.NewTLS(config))
 			for method, roles := range permittedRoles {
 				isSent, err := c.callMethod(t, connection, method)
-				// Only the control group serves ProgressRecorder.
-				isServed := node.Group == 0 || !strings.Contains(method, "ProgressRecorder")
+				// Only the control group serves ProgressRecorder and SpareRegistry.
+				isServed := node.Group == 0 || !strings.Contains(method, "ProgressRecorder") && !strings.Contains(method, "SpareRegistry")
 				isMissing := isServed && status.Code(err) == codes.Unimplemented
 				isDenied := status.Code(err) == codes.PermissionDenied
 				if !isSent || isMissing || isDenied == slices.Contains(roles, role) {
@@ -178,8 +181,15 @@ func TestEachServiceChecksTheCertificate(t *testing.T) {
 	}))
 	response, err := stream.Recv()
 	requireNoError(t, err)
-	if services := response.GetListServicesResponse().GetService(); len(services) != len(permittedRoles)-1 {
-		t.Errorf("the node has the services %v; permittedRoles covers %d", services, len(permittedRoles)-1)
+	services, coveredServices := map[string]bool{}, map[string]bool{}
+	for _, service := range response.GetListServicesResponse().GetService() {
+		services[service.GetName()] = true
+	}
+	for method := range permittedRoles {
+		coveredServices[strings.Split(method, "/")[1]] = true
+	}
+	if !maps.Equal(services, coveredServices) {
+		t.Errorf("the node has the services %v; permittedRoles covers %v", services, coveredServices)
 	}
 }
 

@@ -38,28 +38,30 @@ func selectFreeAddresses(t *testing.T, count int) (addresses []string) {
 	return addresses
 }
 
-func TestInitializedClusterRegistersItsGroups(t *testing.T) {
+func TestInitializedClusterRegistersItsGroupsAndUsesItsSpare(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "it's a #1 cluster")
-	topologyFile, addresses := filepath.Join(t.TempDir(), "topology.txt"), selectFreeAddresses(t, 7)
-	startedCount := 0
-	initializeAndStart := func(topology string) {
+	topologyFile, addresses := filepath.Join(t.TempDir(), "topology.txt"), selectFreeAddresses(t, 8)
+	var processes []*exec.Cmd
+	initializeAndStart := func(topology string, flags ...string) {
 		requireNoError(t, os.WriteFile(topologyFile, []byte(topology), 0o644))
 		var result struct {
 			Nodes []struct {
 				ConfigFile string `json:"config_file"`
 			}
 		}
-		output := requireSuccess(t, "cluster", "init", directory, "--cluster-id", "graph", "--topology", topologyFile,
-			"--data-directory", filepath.Join(directory, "data"), "--json")
+		output := requireSuccess(t, append([]string{
+			"cluster", "init", directory, "--cluster-id", "graph", "--topology", topologyFile,
+			"--data-directory", filepath.Join(directory, "data"), "--json",
+		}, flags...)...)
 		requireNoError(t, json.Unmarshal([]byte(output), &result))
-		for _, node := range result.Nodes[startedCount:] {
-			process := exec.CommandContext(t.Context(), binaryPath, "node", "--config", node.ConfigFile)
+		for _, node := range result.Nodes[len(processes):] {
+			process := exec.CommandContext(t.Context(), binaryPath, "node", "--config", node.ConfigFile, "--replace-after", "2s")
 			process.Stderr = t.Output()
 			requireNoError(t, process.Start())
 			t.Cleanup(func() { _ = process.Wait() })
+			processes = append(processes, process)
 		}
-		startedCount = len(result.Nodes)
 	}
 	runWithEnvironment := func(arguments ...string) error {
 		script := append([]string{"-c", `. "$0" && exec "$@"`, filepath.Join(directory, "env.sh"), binaryPath},
@@ -75,7 +77,14 @@ func TestInitializedClusterRegistersItsGroups(t *testing.T) {
 	waitUntil(t, func() error { return runWithEnvironment("partition", "create", "p", "--group", "1") })
 	requireNoError(t, runWithEnvironment("put", "p", "key", "value", "--certs", filepath.Join(directory, "client")))
 
-	initializeAndStart(topology + "2 " + strings.Join(addresses[4:], " "))
+	topology += "2 " + strings.Join(addresses[4:7], " ")
+	initializeAndStart(topology)
 	waitUntil(t, func() error { return runWithEnvironment("move", "start", "p", "--to", "2") })
 	requireNoError(t, runWithEnvironment("get", "p", "key"))
+
+	// A verification needs every member, so it succeeds only once the spare has replaced the dead one.
+	initializeAndStart(topology, "--spares", addresses[7])
+	requireNoError(t, processes[6].Process.Kill())
+	waitUntil(t, func() error { return runWithEnvironment("partition", "verify", "p") })
+	waitUntil(t, func() error { return runWithEnvironment("leader", "transfer", "2", "--to", "20001") })
 }

@@ -46,6 +46,7 @@ type Config struct {
 type Injector struct {
 	config  Config
 	profile profile
+	group   atomic.Uint64
 
 	diskReads, diskWrites rateQueue
 	ingress, egress       rateQueue
@@ -81,6 +82,7 @@ func New(config Config) (*Injector, error) {
 	}
 	i := &Injector{config: config, profile: profiles[config.Profile], closed: make(chan struct{})}
 	i.pageCache = newPageCache(cmp.Or(i.profile.pageCacheBytes, defaultPageCacheBytes))
+	i.SetGroup(config.Group)
 	i.applyFaults(Faults{})
 	if config.FaultFile != "" {
 		if err := i.startWatcher(); err != nil {

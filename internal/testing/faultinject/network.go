@@ -23,7 +23,7 @@ type preamble struct {
 }
 
 func (i *Injector) writePreamble(writer io.Writer) error {
-	return binary.Write(writer, binary.BigEndian, preamble{preambleMagic, i.config.NodeID, i.config.Group})
+	return binary.Write(writer, binary.BigEndian, preamble{preambleMagic, i.config.NodeID, i.group.Load()})
 }
 
 func readPreamble(reader io.Reader) (*preamble, error) {
@@ -113,7 +113,7 @@ func (i *Injector) newLink(peer *preamble) link {
 	case peer == nil:
 	case peer.NodeID == i.config.NodeID:
 		result.ingress, result.egress = new(rateQueue), new(rateQueue)
-	case peer.Group == i.config.Group:
+	case peer.Group == i.group.Load():
 		result.delay = i.profile.intraGroupRoundTrip / 2
 	default:
 		result.delay = i.profile.interGroupRoundTrip / 2
@@ -138,3 +138,6 @@ func (l *link) isBlocked(faults *Faults, direction direction) bool {
 		return slices.Contains(faults.BlockOutbound, l.peer.NodeID)
 	}
 }
+
+// SetGroup replaces Config.Group for later connections.
+func (i *Injector) SetGroup(group uint64) { i.group.Store(group) }

@@ -101,23 +101,37 @@ func (r *run) checkFinalContent(partition *testPartition) error {
 		return fmt.Errorf("the export of %s has digest %s; its replicas have %s",
 			partition.name, digest, verification.Digest)
 	}
-	for len(records) > 0 && bytes.HasPrefix(records[0].Key, []byte(historyKeyPrefix)) {
-		records = records[1:]
-	}
-	if err := checkRecords(records); err != nil {
+	if err := checkRecords(skipHistoryRecords(records)); err != nil {
 		return fmt.Errorf("the export of %s differs from the model: %w", partition.name, err)
 	}
 	return nil
 }
 
-func (r *run) exportPartition(name string) (records []*bulkmoverpb.Record, err error) {
-	command := exec.CommandContext(r.ctx, r.config.Binary, "export", name,
-		"--endpoints", strings.Join(r.cluster.GetEndpoints(), ","))
+// skipHistoryRecords returns the model's part of a partition's records, which are in key order.
+func skipHistoryRecords(records []*bulkmoverpb.Record) []*bulkmoverpb.Record {
+	for len(records) > 0 && bytes.HasPrefix(records[0].Key, []byte(historyKeyPrefix)) {
+		records = records[1:]
+	}
+	return records
+}
+
+// runCommand returns the standard output of the command line, which gets the cluster's endpoints.
+func (r *run) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, r.config.Binary, arguments...)
+	command.Env = append(os.Environ(), "BULKMOVER_ENDPOINTS="+strings.Join(r.cluster.GetEndpoints(), ","))
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf("export %s: %w: %s", name, err, &stderr)
+		return nil, fmt.Errorf("%q: %w: %s", arguments, err, &stderr)
+	}
+	return output, nil
+}
+
+func (r *run) exportPartition(name string) (records []*bulkmoverpb.Record, err error) {
+	output, err := r.runCommand(r.ctx, "export", name)
+	if err != nil {
+		return nil, err
 	}
 	for line := range bytes.Lines(output) {
 		var record struct{ Key, Value string }

@@ -39,7 +39,7 @@ const (
 
 // Small chunks and a short log give a partition of a few MB many chunks, and a node that is down for a
 // second a repair.
-var nodeArguments = []string{"--chunk-size", "64KiB", "--log-retention", "256KiB", "--cache-size", "4MiB"}
+var nodeArguments = []string{"--chunk-size", "64KiB", "--log-retention", "256KiB", "--cache-size", "4MiB", "--replace-after", replaceAfter}
 
 // Config describes a run.
 type Config struct {
@@ -50,6 +50,8 @@ type Config struct {
 	Seed      uint64
 	// The run continues until MoveCount moves have completed and each kind of fault has fired.
 	MoveCount int
+	// RangeOperationCount, unless it is 0, selects a run of that many splits, moves and merges; see range_operations.go.
+	RangeOperationCount int
 	// ConcurrentFaults is the most faults at a time.
 	ConcurrentFaults int
 	// NodeArguments are appended to every node's command.
@@ -94,6 +96,9 @@ type run struct {
 	triggers             triggers
 	// suspendCount is the number of waits that are past suspendTimeout.
 	suspendCount atomic.Int32
+	// operatorMoveMutex is read-locked during each move of the run, and locked during each turn of the balancer.
+	operatorMoveMutex sync.RWMutex
+	requests          requestLog
 
 	mutex  sync.Mutex
 	counts map[string]map[string]int
@@ -118,7 +123,7 @@ func (r *run) runWithCluster() (err error) {
 	}
 	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
 		Binary: r.config.Binary, Directory: r.config.Directory, GroupCount: dataGroupCount,
-		EnableFaults: true, NodeArguments: slices.Concat(nodeArguments, r.config.NodeArguments),
+		EnableFaults: true, NodeArguments: slices.Concat(nodeArguments, r.listRangeRunArguments(), r.config.NodeArguments),
 		OnNodeExit: r.handleNodeExit,
 	})
 	if err != nil {
@@ -144,7 +149,11 @@ func (r *run) runWithCluster() (err error) {
 	for _, node := range r.cluster.GetNodes() {
 		r.nodes.add(node)
 	}
-	r.runPhases()
+	if r.config.RangeOperationCount > 0 {
+		r.runRangePhases()
+	} else {
+		r.runPhases()
+	}
 	return context.Cause(r.ctx)
 }
 
@@ -164,6 +173,15 @@ func (r *run) runPhases() {
 	}
 	if len(r.partitions) > 0 && r.partitions[len(r.partitions)-1].isSplitting {
 		movesAndFaults.Go(func() { r.runSplits(faultContext, r.partitions[len(r.partitions)-1]) })
+		movesAndFaults.Go(func() { r.runBackups(faultContext) })
+	}
+	trackingContext, stopTracking := context.WithCancel(r.ctx)
+	var tracking sync.WaitGroup
+	defer tracking.Wait()
+	defer stopTracking()
+	if index := slices.IndexFunc(r.partitions, func(partition *testPartition) bool { return partition.name == balancedName }); index >= 0 {
+		movesAndFaults.Go(func() { r.runBalancerTurns(faultContext, r.partitions[index]) })
+		tracking.Go(func() { r.trackRanges(trackingContext, r.partitions[index]) })
 	}
 	for worker := range r.config.ConcurrentFaults {
 		movesAndFaults.Go(func() { r.runFaults(faultContext, r.newRandom(fmt.Sprint("faults ", worker))) })
@@ -176,6 +194,7 @@ func (r *run) runPhases() {
 	load.Wait()
 
 	r.fail(r.checkHistories())
+	r.fail(r.waitUntil("the balancer's moves are listed", r.checkBalancerMoves))
 	for _, partition := range r.partitions {
 		r.fail(r.checkFinalContent(partition))
 	}

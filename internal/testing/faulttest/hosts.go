@@ -163,17 +163,21 @@ func (f *fault) unmountGroupVolumes() (bool, error) {
 	return true, f.runOnSubstitutes(f.rebootAtRandom)
 }
 
+// copyMemberDisks copies the data directory of each claimed node, all at one instant.
+func (f *fault) copyMemberDisks() error {
+	err := f.applyToMembers(func(node localcluster.Node) error { return f.cluster.PauseNode(node.ID) })
+	f.sleep(stopDelay)
+	return errors.Join(err, f.applyToMembers(func(node localcluster.Node) error {
+		return replaceDirectory(node.DataDirectory+copySuffix, node.DataDirectory)
+	}), f.applyToMembers(func(node localcluster.Node) error { return f.cluster.ResumeNode(node.ID) }))
+}
+
 // restoreGroupCopies runs the claimed nodes on copies that are from one instant, and lack acknowledged writes.
 func (f *fault) restoreGroupCopies(isRebooted bool) (bool, error) {
 	if err := f.applyToMembers(f.waitForReadiness); err != nil {
 		return false, err
 	}
-	err := f.applyToMembers(func(node localcluster.Node) error { return f.cluster.PauseNode(node.ID) })
-	f.sleep(stopDelay)
-	err = errors.Join(err, f.applyToMembers(func(node localcluster.Node) error {
-		return replaceDirectory(node.DataDirectory+copySuffix, node.DataDirectory)
-	}), f.applyToMembers(func(node localcluster.Node) error { return f.cluster.ResumeNode(node.ID) }))
-	if err = errors.Join(err, f.waitForWrites(f.node.Group)); err != nil {
+	if err := errors.Join(f.copyMemberDisks(), f.waitForWrites(f.node.Group)); err != nil {
 		return false, err
 	}
 	return true, f.runOnSubstitutes(func(node localcluster.Node) (err error) {

@@ -31,7 +31,7 @@ const (
 type testPartition struct {
 	name  string
 	model *model
-	// isSplitting is set if the run splits the partition. Its ranges then count their versions separately.
+	// isSplitting is set if the run or the balancer splits the partition. Its ranges then count their versions separately.
 	isSplitting bool
 	// move is the one in progress.
 	move atomic.Pointer[bulkmoverpb.Move]
@@ -47,18 +47,20 @@ type testPartition struct {
 	ranges []*testRange
 }
 
-// createPartitions loads the partitions that move, then one for each group that stays, and then one that is split.
+// createPartitions loads the partitions that move, then one for each group that stays, one for the balancer, and one that is split.
 func (r *run) createPartitions() error {
-	for index := range movingPartitionCount + dataGroupCount + 1 {
+	for index := range movingPartitionCount + dataGroupCount + 2 {
 		partition := &testPartition{name: fmt.Sprint("moving-", index), model: newModel(movingRowCount)}
 		if index == movingPartitionCount+dataGroupCount {
+			partition = &testPartition{name: balancedName, model: newModel(fixedRowCount), isSplitting: true}
+		} else if index > movingPartitionCount+dataGroupCount {
 			partition.name, partition.isSplitting = "splitting", true
 		} else if index >= movingPartitionCount {
 			partition = &testPartition{name: fmt.Sprint("fixed-", index), model: newModel(fixedRowCount)}
 		}
 		partition.ranges = []*testRange{{}}
 		partition.ranges[0].group.Store(uint64(index%dataGroupCount + 1))
-		if err := r.loadPartition(partition); err != nil {
+		if err := r.loadPartition(partition, 1); err != nil {
 			return fmt.Errorf("load partition %s: %w", partition.name, err)
 		}
 		r.partitions = append(r.partitions, partition)
@@ -66,7 +68,7 @@ func (r *run) createPartitions() error {
 	return nil
 }
 
-func (r *run) loadPartition(partition *testPartition) error {
+func (r *run) loadPartition(partition *testPartition, writesPerRow int) error {
 	ctx, cancel := context.WithTimeout(r.ctx, progressTimeout)
 	defer cancel()
 	if _, err := r.admin.CreatePartition(ctx,
@@ -77,9 +79,8 @@ func (r *run) loadPartition(partition *testPartition) error {
 	for start := 0; start < len(partition.model.rows); start += rowsPerLoad {
 		var mutations []*bulkmoverpb.Mutation
 		for rowIndex := start; rowIndex < start+rowsPerLoad; rowIndex++ {
-			mutations = append(mutations, partition.model.beginWrite(random, rowIndex)...)
-			// Nothing reads the model yet, and a failed batch ends the run.
-			_ = partition.model.endWrite(rowIndex, history.OutcomeOK)
+			// A failed batch ends the run.
+			mutations = append(mutations, partition.model.loadRow(random, rowIndex, writesPerRow)...)
 		}
 		if err := r.operator.Batch(ctx, partition.name, mutations); err != nil {
 			return err

@@ -155,9 +155,15 @@ func (f *fault) replaceNode() (bool, error) {
 	if err = errors.Join(err, f.waitForExit()); err != nil {
 		return false, err
 	}
+	return true, f.recordReplacement(added)
+}
+
+// recordReplacement follows the exit of the fault's node.
+func (f *fault) recordReplacement(added localcluster.Node) error {
+	old := f.node
 	// handleNodeExit runs after the exit is visible, and needs the allowance.
 	f.sleep(stopDelay)
 	f.nodes.update(func() { delete(f.nodes.members, old.ID) })
 	f.nodes.add(added)
-	return true, errors.Join(os.RemoveAll(old.DataDirectory), os.RemoveAll(old.DataDirectory+".old"))
+	return errors.Join(os.RemoveAll(old.DataDirectory), os.RemoveAll(old.DataDirectory+".old"))
 }

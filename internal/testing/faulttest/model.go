@@ -89,6 +89,18 @@ func (m *model) beginWrite(random *rand.Rand, rowIndex int) []*bulkmoverpb.Mutat
 	return mutations
 }
 
+// loadRow returns the batch that gives an empty row the content that writeCount writes would. Nothing may read the row yet.
+func (m *model) loadRow(random *rand.Rand, rowIndex, writeCount int) (mutations []*bulkmoverpb.Mutation) {
+	for range writeCount {
+		for _, mutation := range m.beginWrite(random, rowIndex) {
+			mutations = slices.DeleteFunc(mutations, func(earlier *bulkmoverpb.Mutation) bool { return slices.Equal(earlier.Key, mutation.Key) })
+			mutations = append(mutations, mutation)
+		}
+		_ = m.endWrite(rowIndex, history.OutcomeOK) // It fails only for a refusal.
+	}
+	return mutations
+}
+
 // endWrite records the outcome of the batch that beginWrite returned.
 func (m *model) endWrite(rowIndex int, outcome history.Outcome) error {
 	r := &m.rows[rowIndex]

@@ -42,6 +42,23 @@ func newPendingRow(t *testing.T) pendingRow {
 	return pendingRow{m, before, applyMutations(before, mutations[:1]), applyMutations(before, mutations)}
 }
 
+func TestWritesKeepTheSizeOfRowsThatWereLoadedInTheirSteadyState(t *testing.T) {
+	const rowCount = 5000
+	random, m := rand.New(rand.NewPCG(1, 1)), newModel(rowCount)
+	loadedCount, finalCount := 0, 0
+	for rowIndex := range rowCount {
+		content := applyMutations(nil, m.loadRow(random, rowIndex, steadyWritesPerRow))
+		if err := m.beginRead(rowIndex, rowIndex+1)(content); err != nil {
+			t.Fatal(err)
+		}
+		loadedCount += len(content)
+		finalCount += len(applyMutations(content, m.loadRow(random, rowIndex, 3)))
+	}
+	if finalCount < loadedCount*98/100 || finalCount > loadedCount*102/100 {
+		t.Errorf("further writes changed the record count from %d to %d", loadedCount, finalCount)
+	}
+}
+
 func TestModelAcceptsOnlyPossibleContents(t *testing.T) {
 	for outcome, expected := range map[history.Outcome][2]bool{
 		history.OutcomeOK: {false, true}, history.OutcomeRefusedRetryable: {true, false},

@@ -28,6 +28,7 @@ var (
 	// allowedAbortReasons are the ones that the faults can cause. A digest mismatch is not among them.
 	allowedAbortReasons = []string{
 		"cancelled by the operator", "the partition needs", "is near its limit", "change index no longer reaches back",
+		forgottenMoveReason,
 	}
 )
 
@@ -101,16 +102,20 @@ func (r *run) endRetention(random *rand.Rand, partition *testPartition, rangeKey
 func (r *run) runMove(
 	random *rand.Rand, partition *testPartition, request *bulkmoverpb.StartMoveRequest, action string,
 ) (*bulkmoverpb.Move, error) {
+	r.operatorMoveMutex.RLock()
+	defer r.operatorMoveMutex.RUnlock()
 	moved, _ := partition.findRange(request.RangeKey)
 	start, countName := r.admin.StartMove, countCompleted
 	if partition.isSplitting {
 		start, countName = r.admin.StartRangeMove, countRangeMoves
 	}
 	var move *bulkmoverpb.Move
-	if err := r.waitUntil("move "+request.RequestId+" starts", func(ctx context.Context) (err error) {
+	r.requests.rebuildMutex.RLock() // A rebuild forgets the request's ID.
+	err := r.waitUntil("move "+request.RequestId+" starts", func(ctx context.Context) (err error) {
 		move, err = start(ctx, request)
 		return err
-	}); err != nil {
+	})
+	if r.requests.rebuildMutex.RUnlock(); err != nil {
 		return nil, err
 	}
 	r.events.Printf("move %d of %s from group %d to %d started; action: %s; reverses: %d",
@@ -123,7 +128,7 @@ func (r *run) runMove(
 	if err := r.applyAction(random, move, action); err != nil {
 		return nil, err
 	}
-	move, err := r.waitForMove(move.Id, client.HasEnded)
+	move, err = r.waitForMove(move.Id, client.HasEnded)
 	if err != nil {
 		return nil, err
 	}
@@ -175,9 +180,9 @@ func (r *run) applyAction(random *rand.Rand, started *bulkmoverpb.Move, action s
 		return errors.Join(err, r.updateMove(&bulkmoverpb.UpdateMoveRequest{Id: id, Paused: new(false)}))
 	case actionCancel:
 		r.sleep(drawDuration(random, maxActionDelay))
-		return errors.Join(r.waitUntil(fmt.Sprintf("move %d is cancelled", id), func(ctx context.Context) error {
+		return errors.Join(r.sendMoveRequest(id, fmt.Sprintf("move %d is cancelled", id), func(ctx context.Context) error {
 			_, err := r.admin.CancelMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
-			return ignoreFinalRefusal(err)
+			return err
 		}), waitForState(bulkmoverpb.MoveState_MOVE_STATE_ABORTED))
 	case actionManualCutover:
 		err := waitForState(bulkmoverpb.MoveState_MOVE_STATE_READY)
@@ -188,24 +193,35 @@ func (r *run) applyAction(random *rand.Rand, started *bulkmoverpb.Move, action s
 	return nil
 }
 
-// ignoreFinalRefusal is for the actions that a move refuses once it has ended.
-func ignoreFinalRefusal(err error) error {
-	if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_INVALID {
-		return nil
-	}
-	return err
-}
-
-func (r *run) updateMove(request *bulkmoverpb.UpdateMoveRequest) error {
-	return r.waitUntil(fmt.Sprintf("the update {%v} is accepted", request), func(ctx context.Context) error {
-		_, err := r.admin.UpdateMove(ctx, request)
-		return ignoreFinalRefusal(err)
+// sendMoveRequest ignores the refusal that the move with id gives once it has ended.
+func (r *run) sendMoveRequest(id uint64, condition string, send func(context.Context) error) error {
+	return r.sendRepeatableRequest(fmt.Sprint("move ", id), condition, func(ctx context.Context) error {
+		err := send(ctx)
+		if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_INVALID || r.isForgottenMove(id, err) {
+			return nil
+		}
+		return err
 	})
 }
 
+func (r *run) updateMove(request *bulkmoverpb.UpdateMoveRequest) error {
+	return r.sendMoveRequest(request.Id, fmt.Sprintf("the update {%v} is accepted", request), func(ctx context.Context) error {
+		_, err := r.admin.UpdateMove(ctx, request)
+		return err
+	})
+}
+
+// waitForMove returns a move that a rebuild has forgotten as aborted, unless it has copied a byte. The run then expects
+// its partition in the source group.
 func (r *run) waitForMove(id uint64, isReached func(*bulkmoverpb.Move) bool) (move *bulkmoverpb.Move, err error) {
+	hasCopied := false
 	err = r.waitUntil(fmt.Sprintf("move %d advances", id), func(ctx context.Context) (err error) {
-		if move, err = r.admin.GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id}); err == nil && !isReached(move) {
+		move, err = r.admin.GetMove(ctx, &bulkmoverpb.MoveRequest{Id: id})
+		if hasCopied = hasCopied || move.GetProgress().GetCopiedBytes() > 0; !hasCopied && r.isForgottenMove(id, err) {
+			progress := &bulkmoverpb.MoveProgress{State: bulkmoverpb.MoveState_MOVE_STATE_ABORTED, AbortReason: forgottenMoveReason}
+			move, err = &bulkmoverpb.Move{Id: id, Progress: progress}, nil
+		}
+		if err == nil && !isReached(move) {
 			err = fmt.Errorf("its progress is {%v}", move.Progress)
 		}
 		return err

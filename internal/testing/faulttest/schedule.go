@@ -56,6 +56,7 @@ var faultKinds = []faultKind{
 	{"wiped disk", 2, scopeNodeData, (*fault).wipeDisk},
 	{"old disk", 3, scopeNodeData, (*fault).restoreOldDisk},
 	{"node replacement", 1, scopeNodeData, (*fault).replaceNode},
+	{"replacement by a spare", 1, scopeCluster, (*fault).replaceNodeBySpare},
 	{"corrupt staged files", 1, scopeNodeData, func(f *fault) (bool, error) { return f.damageData("staging", corruptFile) }},
 	{"deleted staged files", 1, scopeNodeData, func(f *fault) (bool, error) { return f.damageData("staging", deleteFile) }},
 	{"corrupt store files", 2, scopeNodeData, func(f *fault) (bool, error) { return f.damageData("stores", corruptFile) }},
@@ -78,6 +79,7 @@ var faultKinds = []faultKind{
 	{"missing volume", 2, scopeNodeData, (*fault).unmountNodeVolume},
 	{"missing volumes of a whole group", 1, scopeDataGroup, (*fault).unmountGroupVolumes},
 	{"missing volumes of the control group", 1, scopeControlGroup, (*fault).unmountGroupVolumes},
+	{"rebuild of the control group", 1, scopeControlGroup, (*fault).rebuildControlGroup},
 }
 
 // A fault begins at a random time, or in a phase of a move on one of that move's groups.
@@ -177,7 +179,7 @@ func (r *run) runFaults(ctx context.Context, random *rand.Rand) {
 // drawFaultKind prefers the kinds that have not fired, which keeps a short run short.
 func (r *run) drawFaultKind(random *rand.Rand) faultKind {
 	var missing, weighted []faultKind
-	for _, kind := range faultKinds {
+	for _, kind := range r.listFaultKinds() {
 		weighted = append(weighted, slices.Repeat([]faultKind{kind}, kind.weight)...)
 		if r.getCount(sectionFaults, kind.name) == 0 {
 			missing = append(missing, kind)
@@ -223,7 +225,8 @@ func (r *run) waitForCoverage() error {
 	var deadline time.Time
 	for fewestRemaining := -1; r.ctx.Err() == nil; r.sleep(pollInterval) {
 		missing := slices.Concat(r.listMissing(sectionFaults, faultNames),
-			r.listMissing(sectionActions, operatorActions), r.listMissing(sectionMoves, []string{countSplits, countRangeMoves}),
+			r.listMissing(sectionActions, operatorActions), r.listMissing(sectionMoves, []string{countSplits, countMerges, countRangeMoves, countBalancerMoves}),
+			r.listMissing(sectionActions, []string{countBackups, countRestores, countLoads}),
 			r.listMissing(sectionTriggers, []string{triggerControl, triggerCopy, triggerCutover}))
 		moveCount := max(0, r.config.MoveCount-r.getCount(sectionMoves, countCompleted))
 		switch remaining := moveCount + len(missing); {

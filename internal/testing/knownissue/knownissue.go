@@ -1,4 +1,4 @@
-// Package knownissue marks a test as expected to fail, because it shows a bug that the README lists as open.
+// Package knownissue marks a test as expected to fail, because it shows a bug that docs/known-issues.md lists as open.
 package knownissue
 
 import "testing"
@@ -9,7 +9,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatal("the known issue did not show; if it is fixed, assert that here and remove it from the README")
+		t.Fatal("the known issue did not show; if it is fixed, assert that here and remove it from docs/known-issues.md")
 	}
 	t.Logf("expected failure: %v", violation)
 }

@@ -14,6 +14,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +29,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	servernode "github.com/porchester-graph/bulkmover/internal/server/node"
 	"github.com/porchester-graph/bulkmover/internal/server/resources"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/syncmarker"
@@ -48,6 +51,10 @@ type Config struct {
 	Directory string
 	// GroupCount is the number of data groups. If Directory already has more, all of them start.
 	GroupCount int
+	// SpareCount includes the spares that have joined a group. If Directory already has more, all of them start.
+	SpareCount int
+	// HasZones puts the nodes of each new group, and the new spares in rotation, in the zones a, b and c.
+	HasZones bool
 	// Group g listens on BasePort+10g+1 to BasePort+10g+3, and serves HTTP 5 ports higher; 0 selects
 	// free ports. An existing Directory keeps the base port that it was created with.
 	BasePort int
@@ -67,8 +74,12 @@ type Config struct {
 
 // Node describes one node.
 type Node struct {
-	ID    uint64 `json:"id"`
+	ID uint64 `json:"id"`
+	// Group is clusterpb.NoGroup while a spare waits, which is null in JSON.
 	Group uint64 `json:"group"`
+	Zone  string `json:"zone,omitempty"`
+	// IsSpare stays set once the node has joined a group.
+	IsSpare bool `json:"spare,omitempty"`
 	// PID is 0 while the node is down.
 	PID           int    `json:"pid"`
 	Address       string `json:"address"`
@@ -79,6 +90,18 @@ type Node struct {
 	LogFile string   `json:"log_file"`
 	// FaultFile is empty unless faults are enabled.
 	FaultFile string `json:"fault_file,omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (n Node) MarshalJSON() ([]byte, error) {
+	type plainNode Node
+	if n.Group != clusterpb.NoGroup {
+		return json.Marshal(plainNode(n))
+	}
+	return json.Marshal(struct {
+		plainNode
+		Group *uint64 `json:"group"`
+	}{plainNode: plainNode(n)})
 }
 
 // Cluster is a running cluster. It is safe for concurrent use.
@@ -140,14 +163,16 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 // Validate checks the values that need no access to the system.
 func (c Config) Validate() error {
+	maxBasePort := maxPort - portsPerGroup*max(c.GroupCount+1, (c.SpareCount+1)/sparesPerPortRange)
 	switch {
 	case c.Directory == "":
 		return errors.New("the cluster directory is empty; a path is required")
 	case c.GroupCount < 1 || c.GroupCount > maxGroupCount:
 		return fmt.Errorf("the group count is %d; it must be 1 to %d", c.GroupCount, maxGroupCount)
-	case c.BasePort < 0 || c.BasePort > maxPort-portsPerGroup*(c.GroupCount+1):
-		return fmt.Errorf("the base port is %d; with %d groups it must be 0 to %d",
-			c.BasePort, c.GroupCount, maxPort-portsPerGroup*(c.GroupCount+1))
+	case c.SpareCount < 0 || c.SpareCount > maxSpareCount:
+		return fmt.Errorf("the spare count is %d; it must be 0 to %d", c.SpareCount, maxSpareCount)
+	case c.BasePort < 0 || c.BasePort > maxBasePort:
+		return fmt.Errorf("the base port is %d; with %d groups it must be 0 to %d", c.BasePort, c.GroupCount, maxBasePort)
 	}
 	return faultinject.ValidateProfile(c.Profile)
 }
@@ -202,7 +227,7 @@ func (c *Cluster) GetBasePort() int {
 	return c.layout.BasePort
 }
 
-// GetEndpoints returns the control group's addresses.
+// GetEndpoints returns the addresses of the control group and the spares.
 func (c *Cluster) GetEndpoints() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -244,19 +269,29 @@ func (c *Cluster) describeNodeLocked(entry layoutNode) Node {
 	node := Node{
 		ID: entry.ID, Group: entry.Group, Address: formatAddress(entry.Port),
 		HTTPAddress:   formatAddress(entry.HTTPPort),
-		DataDirectory: directory, LogFile: directory + ".log",
+		DataDirectory: directory, LogFile: directory + ".log", Zone: entry.Zone, IsSpare: entry.IsSpare,
+	}
+	placement, control := []string{"--group", strconv.FormatUint(node.Group, 10)}, c.layout.listEndpoints()
+	if entry.IsSpare {
+		node.Group, placement = servernode.ReadSpareGroup(directory), []string{"--spare"}
+	} else if entry.Group == 0 {
+		control = c.layout.listControlAddresses() // A new control group waits for every address in its --control.
+	}
+	if entry.Zone != "" {
+		placement = append(placement, "--zone", entry.Zone)
 	}
 	if process := c.processes[node.ID]; process.isRunning() {
 		node.PID = process.command.Process.Pid
 	}
-	node.Command = []string{
+	node.Command = slices.Concat([]string{
 		cmp.Or(c.binaries[node.ID], c.config.Binary), "node", "--cluster-id", c.layout.ClusterID,
-		"--id", strconv.FormatUint(node.ID, 10), "--group", strconv.FormatUint(node.Group, 10),
+		"--id", strconv.FormatUint(node.ID, 10),
+	}, placement, []string{
 		"--listen", node.Address, "--http-listen", node.HTTPAddress, "--data-directory", directory,
-		"--peers", c.layout.formatPeers(entry), "--control", strings.Join(c.layout.listEndpoints(), ","),
+		"--peers", c.layout.formatPeers(entry), "--control", strings.Join(control, ","),
 		// An empty value overrides the environment's certificate directory.
 		"--certs=" + c.GetCertificateDirectory(security.RoleNode),
-	}
+	})
 	// The nodes share one machine or cgroup, so each gets a part of what a single node would.
 	memoryBytes := max(c.environment.SelectMemoryLimit(len(c.layout.Nodes)), resources.MinMemoryBytes)
 	node.Command = append(node.Command, "--memory-limit", fmt.Sprintf("%dMiB", memoryBytes>>20))

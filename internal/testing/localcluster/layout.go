@@ -28,7 +28,13 @@ const (
 
 	portsPerGroup  = 10
 	httpPortOffset = 5
+	// sparesPerPortRange spares take the ports that follow those of a group's nodes.
+	sparesPerPortRange = 2
+	maxSpareCount      = 1000
 )
+
+// zoneNames has an element for each node of a group.
+var zoneNames = [nodesPerGroup]string{"a", "b", "c"}
 
 // layout is what must not change between runs: nodes store their cluster ID and their peers' addresses.
 type layout struct {
@@ -44,26 +50,44 @@ type layoutNode struct {
 	Group    uint64 `json:"group"`
 	Port     int    `json:"port"`
 	HTTPPort int    `json:"http_port"`
+	Zone     string `json:"zone,omitempty"`
+	// IsSpare makes Group meaningless.
+	IsSpare bool `json:"spare,omitempty"`
 }
 
 // isInitialMember reports whether the node was a member of its group from the start.
 func isInitialMember(id uint64) bool { return id < firstExtraNodeID }
 
-func (l *layout) listEndpoints() []string {
-	var addresses []string
+func (l *layout) listAddresses(isSelected func(layoutNode) bool) (addresses []string) {
 	for _, node := range l.Nodes {
-		if node.Group == 0 {
+		if isSelected(node) {
 			addresses = append(addresses, formatAddress(node.Port))
 		}
 	}
 	return addresses
 }
 
-// formatPeers returns the --peers value of self: the initial members, and the extra nodes up to self.
+func (l *layout) listControlAddresses() []string {
+	return l.listAddresses(func(node layoutNode) bool { return node.Group == 0 && !node.IsSpare })
+}
+
+func (l *layout) listSpareAddresses() []string {
+	return l.listAddresses(func(node layoutNode) bool { return node.IsSpare })
+}
+
+// listEndpoints includes the spares, which lead to the control group also once they have replaced all of its nodes.
+func (l *layout) listEndpoints() []string {
+	return append(l.listControlAddresses(), l.listSpareAddresses()...)
+}
+
+func (l *layout) getNextExtraID() uint64 { return max(firstExtraNodeID, l.Nodes[len(l.Nodes)-1].ID+1) }
+
+// formatPeers returns the --peers value of self: the initial members, and the extra nodes up to self. A spare
+// lists only itself.
 func (l *layout) formatPeers(self layoutNode) string {
 	var peers []string
 	for _, node := range l.Nodes {
-		if node.Group == self.Group && (isInitialMember(node.ID) || node.ID <= self.ID) {
+		if node == self || !node.IsSpare && !self.IsSpare && node.Group == self.Group && (isInitialMember(node.ID) || node.ID < self.ID) {
 			peers = append(peers, fmt.Sprintf("%d=%s", node.ID, formatAddress(node.Port)))
 		}
 	}
@@ -81,7 +105,39 @@ func (c *Cluster) prepareLayout() error {
 			return fmt.Errorf("%w; the ports of the cluster in %s cannot change", err, c.config.Directory)
 		}
 	}
-	return c.addGroupsThrough(c.config.GroupCount)
+	if err := c.addGroupsThrough(c.config.GroupCount); err != nil {
+		return err
+	}
+	for len(c.layout.listSpareAddresses()) < c.config.SpareCount {
+		if _, err := c.addSpare(); err != nil {
+			return err
+		}
+	}
+	return c.saveLayout()
+}
+
+// addSpare reserves the ports of one more spare.
+func (c *Cluster) addSpare() (layoutNode, error) {
+	index := len(c.layout.listSpareAddresses())
+	node := layoutNode{ID: c.layout.getNextExtraID(), IsSpare: true}
+	return c.appendNode(node, index, portsPerGroup*(index/sparesPerPortRange)+nodesPerGroup+index%sparesPerPortRange+1)
+}
+
+// appendNode gives node the zone of index and the port at portOffset, and reserves its ports.
+func (c *Cluster) appendNode(node layoutNode, index, portOffset int) (layoutNode, error) {
+	if c.config.HasZones {
+		node.Zone = zoneNames[index%len(zoneNames)]
+	}
+	if c.layout.BasePort != 0 {
+		node.Port = c.layout.BasePort + portOffset
+		node.HTTPPort = node.Port + httpPortOffset
+	}
+	if err := c.ports.reserveNodePorts(&node); err != nil {
+		return node, fmt.Errorf("%w; free the port or select another base port than %d", err, c.layout.BasePort)
+	}
+	c.layout.Nodes = append(c.layout.Nodes, node)
+	slices.SortFunc(c.layout.Nodes, func(a, b layoutNode) int { return cmp.Compare(a.ID, b.ID) })
+	return node, nil
 }
 
 // countInitialMembers returns nodesPerGroup times the number of groups, the control group included.
@@ -94,21 +150,16 @@ func (l *layout) countInitialMembers() (count int) {
 	return count
 }
 
-// addGroupsThrough adds the missing groups up to lastGroup, reserves their ports and saves the layout.
+// addGroupsThrough adds the missing groups up to lastGroup, and reserves their ports.
 func (c *Cluster) addGroupsThrough(lastGroup int) error {
 	for index := c.layout.countInitialMembers(); index < nodesPerGroup*(lastGroup+1); index++ {
 		group := index / nodesPerGroup
 		node := layoutNode{ID: uint64(index + 1), Group: uint64(group)}
-		if c.layout.BasePort != 0 {
-			node.Port = c.layout.BasePort + portsPerGroup*group + index%nodesPerGroup + 1
-			node.HTTPPort = node.Port + httpPortOffset
+		if _, err := c.appendNode(node, index, portsPerGroup*group+index%nodesPerGroup+1); err != nil {
+			return err
 		}
-		if err := c.ports.reserveNodePorts(&node); err != nil {
-			return fmt.Errorf("%w; free the port or select another base port than %d", err, c.layout.BasePort)
-		}
-		c.layout.Nodes = append(c.layout.Nodes, node)
 	}
-	return c.saveLayout()
+	return nil
 }
 
 func (c *Cluster) loadLayout() error {
@@ -132,6 +183,5 @@ func (c *Cluster) loadLayout() error {
 }
 
 func (c *Cluster) saveLayout() error {
-	slices.SortFunc(c.layout.Nodes, func(a, b layoutNode) int { return cmp.Compare(a.ID, b.ID) })
 	return durablefs.WriteJSON(vfs.Default, filepath.Join(c.config.Directory, layoutFile), c.layout)
 }

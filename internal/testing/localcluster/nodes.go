@@ -57,7 +57,10 @@ func (c *Cluster) startNodeLocked(node Node, variables ...string) error {
 
 // AddNode starts an extra node with an empty disk for an existing group, on free ports. It becomes a
 // member only through Admin.ReplaceNode. Extra nodes are numbered from 10001.
-func (c *Cluster) AddNode(group uint64) (Node, error) {
+func (c *Cluster) AddNode(group uint64) (Node, error) { return c.AddNodeInZone(group, "") }
+
+// AddNodeInZone is AddNode for a node with a zone.
+func (c *Cluster) AddNodeInZone(group uint64, zone string) (Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isStopped {
@@ -66,11 +69,29 @@ func (c *Cluster) AddNode(group uint64) (Node, error) {
 	if !slices.ContainsFunc(c.layout.Nodes, func(node layoutNode) bool { return node.Group == group }) {
 		return Node{}, fmt.Errorf("the local cluster has no group %d", group)
 	}
-	entry := layoutNode{ID: max(firstExtraNodeID, c.layout.Nodes[len(c.layout.Nodes)-1].ID+1), Group: group}
+	entry := layoutNode{ID: c.layout.getNextExtraID(), Group: group, Zone: zone}
 	if err := c.ports.reserveNodePorts(&entry); err != nil {
 		return Node{}, err
 	}
 	c.layout.Nodes = append(c.layout.Nodes, entry)
+	return c.startAddedNodeLocked(entry)
+}
+
+// AddSpare starts one more spare. It does not wait until the control group lists it.
+func (c *Cluster) AddSpare() (Node, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopped {
+		return Node{}, errStopped
+	}
+	entry, err := c.addSpare()
+	if err != nil {
+		return Node{}, err
+	}
+	return c.startAddedNodeLocked(entry)
+}
+
+func (c *Cluster) startAddedNodeLocked(entry layoutNode) (Node, error) {
 	if err := c.saveLayout(); err != nil {
 		return Node{}, err
 	}
@@ -88,7 +109,9 @@ func (c *Cluster) StartGroup() (group uint64, err error) {
 		return 0, errStopped
 	}
 	group = uint64(c.layout.countInitialMembers() / nodesPerGroup)
-	err = c.addGroupsThrough(int(group))
+	if err = c.addGroupsThrough(int(group)); err == nil {
+		err = c.saveLayout()
+	}
 	for _, node := range c.listNodesLocked() {
 		if node.Group == group && err == nil {
 			err = c.startNodeLocked(node)

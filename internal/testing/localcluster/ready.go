@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/client"
+	servernode "github.com/porchester-graph/bulkmover/internal/server/node"
 )
 
 const (
@@ -23,7 +25,8 @@ const (
 	maxConcurrentRegistrations = 16
 )
 
-// waitUntilReady registers the data groups and writes cluster.json. It fails as soon as a node exits.
+// waitUntilReady registers the data groups and writes cluster.json. It fails as soon as a node exits, unless that
+// node has found that it was removed from its group.
 func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	ctx, cancelTimeout := context.WithTimeout(ctx, readyTimeout)
 	defer cancelTimeout()
@@ -33,7 +36,9 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 		go func() {
 			select {
 			case <-process.exited:
-				cancel(process.newExitError())
+				if !process.command.ProcessState.Success() {
+					cancel(process.newExitError())
+				}
 			case <-ctx.Done():
 			}
 		}()
@@ -92,7 +97,7 @@ func registerGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []
 }
 
 // checkGroups returns an error unless the group of each node has a leader, which has heard from the
-// node if it is a member.
+// node if it is a member. The control leader must have heard from each waiting spare.
 func checkGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []Node) error {
 	status, err := admin.GetStatus(ctx, &bulkmoverpb.GetStatusRequest{})
 	if err != nil {
@@ -103,6 +108,13 @@ func checkGroups(ctx context.Context, admin bulkmoverpb.AdminClient, nodes []Nod
 		groups[group.Id] = group
 	}
 	for _, node := range nodes {
+		if node.Group == clusterpb.NoGroup {
+			if servernode.ReadSpareGroup(node.DataDirectory) == clusterpb.NoGroup && !slices.ContainsFunc(status.Spares,
+				func(spare *bulkmoverpb.SpareStatus) bool { return spare.Id == node.ID && spare.UnavailableReason == "" }) {
+				return fmt.Errorf("spare %d is not available", node.ID)
+			}
+			continue
+		}
 		group := groups[node.Group]
 		if group.GetLeaderNodeId() == 0 {
 			return fmt.Errorf("group %d has no leader", node.Group)

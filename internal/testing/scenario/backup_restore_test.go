@@ -60,6 +60,19 @@ func TestFailedFileInterruptsRestoreWhichResumes(t *testing.T) {
 	c.waitForCleanUp(destinationGroup, 3)
 }
 
+func TestRestoreWithoutAGroupChoosesOneOrResumes(t *testing.T) {
+	c, target, records, manifest := startBackedUpCluster(t)
+	// The source group has the only partition, so a new choice would be the other.
+	target.interruptRestore(manifest, backup.RestoreOptions{Name: "resumed", Group: sourceGroup}, 20)
+	for _, name := range []string{"resumed", "chosen"} {
+		restored, err := target.backups.Restore(c.newContext(), target, manifest, backup.RestoreOptions{Name: name})
+		if err != nil || name == "resumed" && restored.Group != sourceGroup {
+			t.Fatalf("the restore of %q returned {%v} and %v; expected that a resumed one stays in group %d", name, restored, err, sourceGroup)
+		}
+		(&recordSet{cluster: c, partition: name, values: records.values}).checkRecords(restored.Group)
+	}
+}
+
 func TestUnfinishedRestoreLeavesNothing(t *testing.T) {
 	c, target, _, manifest := startBackedUpCluster(t)
 	for _, name := range []string{"dropped", "replaced"} {

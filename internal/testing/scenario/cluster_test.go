@@ -90,20 +90,24 @@ func startClusterIn(t *testing.T, directory string, nodeArguments ...string) *te
 }
 
 func startClusterWithBinary(t *testing.T, nodeBinaryPath, directory string, nodeArguments ...string) *testCluster {
+	return startClusterWithConfig(t, localcluster.Config{Binary: nodeBinaryPath, Directory: directory, NodeArguments: nodeArguments})
+}
+
+// startClusterWithConfig sets the fields of config that every scenario shares.
+func startClusterWithConfig(t *testing.T, config localcluster.Config) *testCluster {
 	testslot.Acquire(t)
 	c := &testCluster{t: t}
+	config.GroupCount, config.EnableFaults = 2, true
+	config.NodeArguments = append([]string{
+		"--chunk-size", strconv.Itoa(chunkBytes), "--log-retention", strconv.Itoa(logRetentionBytes),
+	}, config.NodeArguments...)
+	config.OnNodeExit = func(id uint64, err error) {
+		if _, isAllowed := c.allowedExits.Load(id); !isAllowed {
+			t.Errorf("unexpected exit: %v", err)
+		}
+	}
 	var err error
-	c.Cluster, err = localcluster.Start(t.Context(), localcluster.Config{
-		Binary: nodeBinaryPath, Directory: directory, GroupCount: 2, EnableFaults: true,
-		NodeArguments: append([]string{
-			"--chunk-size", strconv.Itoa(chunkBytes), "--log-retention", strconv.Itoa(logRetentionBytes),
-		}, nodeArguments...),
-		OnNodeExit: func(id uint64, err error) {
-			if _, isAllowed := c.allowedExits.Load(id); !isAllowed {
-				t.Errorf("unexpected exit: %v", err)
-			}
-		},
-	})
+	c.Cluster, err = localcluster.Start(t.Context(), config)
 	c.requireNoError(err)
 	t.Cleanup(c.stopNodes)
 	c.pool = transport.NewPool(transport.Config{ClusterID: c.GetClusterID()})

@@ -190,8 +190,6 @@ func TestBlockDamagedInEveryReplicaIsRestoredFromTheSource(t *testing.T) {
 func TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover(t *testing.T) {
 	const damagedIndex = damageRecordCount / 2
 	c := startCluster(t)
-	// The mover gives the replicas a minute to restore each other, and a new leader's mover would start it again.
-	c.requestLeader(listInitialMembers(sourceGroup)[0])
 	records := c.newDamageRecordSet()
 	moveID := c.startReadyMove(records.partition, destinationGroup)
 	for _, nodeID := range listInitialMembers(destinationGroup) {

@@ -86,7 +86,7 @@ func TestNewWriterFencesBatchesThatWereAbandonedEarlier(t *testing.T) {
 	c.requireNoError(c.checkBatchIsFenced(beforeFirstBatch))
 }
 
-// See journal/bug-abandoned-batch-passes-fence.md.
+// See journal/bugs/client.md#abandoned-batch-passes-fence.
 func TestDelayedBatchOfARunningWriterNeverFollowsAnotherWritersBatch(t *testing.T) {
 	c := startCluster(t)
 	c.createPartition(fencedPartition, sourceGroup)

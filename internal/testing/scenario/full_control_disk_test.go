@@ -16,7 +16,7 @@ func TestPartitionIsDroppedFromAFullDiskThatControlNodesShare(t *testing.T) {
 	c.runCommand("partition drop large --yes")
 }
 
-// See journal/bug-full-shared-disk-stops-control-group.md.
+// See journal/bugs/disk-space.md#full-shared-disk-stops-control-group.
 func TestKnownIssueControlGroupWithoutFreeSpaceDropsNothing(t *testing.T) {
 	c := startCluster(t)
 	c.newRecordSet("large", sourceGroup)

@@ -12,7 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
-// See journal/bug-longest-log-blocks-election.md.
+// See journal/bugs/old-disks.md#longest-log-blocks-election.
 func TestLongestLogThatCannotDialBlocksNoElectionAfterReboot(t *testing.T) {
 	c := startCluster(t)
 	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)

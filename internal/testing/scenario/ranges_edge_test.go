@@ -97,3 +97,25 @@ func TestRangeThatMovesAwayLeavesNoGarbageInTheTablesOfItsSibling(t *testing.T) 
 		})
 	}
 }
+
+func TestWritePositionNamesItsRange(t *testing.T) {
+	c := startCluster(t)
+	c.newSplittableRecords("p")
+	c.runCommand("partition split p --at m/")
+	service := c.newPlainKVClient(c.getLeader(sourceGroup))
+	written, err := service.Put(c.newContext(), &bulkmoverpb.PutRequest{Partition: "p", Key: []byte("a/1")})
+	c.requireNoError(err)
+	position, err := service.GetWritePosition(c.newContext(), &bulkmoverpb.GetWritePositionRequest{Partition: "p"})
+	c.requireNoError(err)
+	if string(written.Bounds.GetEndKey()) != "m/" || string(position.Bounds.GetEndKey()) != "m/" {
+		t.Fatalf("the responses are {%v} and {%v}; expected the bounds of the lower range", written, position)
+	}
+	// A client that ignores the bounds has lost its first attempt.
+	_, err = service.Put(c.newContext(), &bulkmoverpb.PutRequest{
+		Partition: "p", Key: []byte("x/1"),
+		WriteId: &bulkmoverpb.WriteID{Position: position.WritePosition + 1, Nonce: make([]byte, bulkmoverpb.NonceBytes)},
+	})
+	if err == nil || !strings.Contains(err.Error(), "the outcome is unknown") {
+		t.Errorf("the error is %v; expected no promise, because the ID becomes valid once the range reaches its position", err)
+	}
+}

@@ -10,10 +10,11 @@ import (
 
 func TestNodeIsReadyWhileOnlyAnIncomingPartitionLags(t *testing.T) {
 	c := startCluster(t)
-	model := c.loadPartition("moving", sourceGroup, partitionBytes)
-	// The follower keeps up with the log, but not with the files.
+	model := c.loadPartition("moving", sourceGroup, 10*partitionBytes)
+	// The follower keeps up with the log, but needs a minute for the files. On a slower link, two files of 64 KiB would
+	// delay its heartbeats past the election timeout, and a node that knows no leader is correctly not ready.
 	follower := c.getFollower(destinationGroup)
-	c.setFaults(faultinject.Faults{NetworkBytesPerSecond: 100_000}, follower)
+	c.setFaults(faultinject.Faults{NetworkBytesPerSecond: 1_000_000}, follower)
 	id := c.startMove(model.Partition, destinationGroup, &bulkmoverpb.MoveOptions{HoldCutover: true})
 	c.waitUntil(func() error {
 		status := c.getReplicaStatus(follower).Node

@@ -8,7 +8,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// See journal/bug-accepted-restore-blocks-rebuild.md.
+// See journal/bugs/old-disks.md#accepted-restore-blocks-rebuild.
 func TestGroupIsRebuiltAfterEmptyNodesHaveAdoptedARestore(t *testing.T) {
 	c := startCluster(t)
 	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)

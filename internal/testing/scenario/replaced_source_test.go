@@ -4,7 +4,7 @@ import (
 	"testing"
 )
 
-// See journal/bug-replaced-source-supplies-no-block.md.
+// See journal/bugs/damage.md#replaced-source-supplies-no-block.
 func TestBlockIsRestoredFromASourceWhoseNodesWereReplaced(t *testing.T) {
 	const damagedIndex = damageRecordCount - 1
 	c := startCluster(t)

@@ -12,7 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// See journal/bug-restore-of-earlier-copy-releases-kept-copy.md.
+// See journal/bugs/ownership.md#restore-of-earlier-copy-releases-kept-copy.
 func TestKeptCopyOutlastsTheRestoreOfAnEarlierCopyUntilItIsFinalized(t *testing.T) {
 	c := startCluster(t)
 	records, nodeIDs := c.newRecordSet("moved", sourceGroup), listInitialMembers(sourceGroup)

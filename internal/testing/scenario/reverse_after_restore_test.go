@@ -2,7 +2,7 @@ package scenario
 
 import "testing"
 
-// See journal/bug-reverse-move-stalls-after-restore.md.
+// See journal/bugs/ownership.md#reverse-move-stalls-after-restore.
 func TestMoveIsReversedAlthoughItsKeptCopyHasAbandonedWrites(t *testing.T) {
 	c := startCluster(t)
 	nodes, records := listInitialMembers(destinationGroup), c.newRecordSet("moved", sourceGroup)

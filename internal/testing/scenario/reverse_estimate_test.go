@@ -6,7 +6,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
-// See journal/bug-reverse-estimate-from-lagging-replica.md.
+// See journal/bugs/commands.md#reverse-estimate-from-lagging-replica.
 func TestReverseEstimateIgnoresALaggingReplica(t *testing.T) {
 	c, records := startSmallIndexCluster(t)
 	id := c.completeKeptMove(records.partition)

@@ -130,19 +130,24 @@ func TestNodeExportReplaysSplitsThatTheStoresLack(t *testing.T) {
 	c.applyToNodes(c.KillNode, nodeID)
 	// Only the parent remains, as it was before the splits.
 	c.requireNoError(errors.Join(os.RemoveAll(storesPath), os.CopyFS(storesPath, os.DirFS(backupPath))))
-	directory, err := salvage.Open(c.getNode(nodeID).DataDirectory, t.TempDir())
+	if exported, recordCount := c.salvageRecords(nodeID); recordCount != len(records.values) || !maps.Equal(exported, records.values) {
+		t.Errorf("the ranges have %d records, which differ from the partition's %d", recordCount, len(records.values))
+	}
+}
+
+// salvageRecords reads every range of the stopped node. recordCount counts a key of two ranges twice.
+func (c *testCluster) salvageRecords(nodeID uint64) (exported map[string]string, recordCount int) {
+	directory, err := salvage.Open(c.getNode(nodeID).DataDirectory, c.t.TempDir())
 	c.requireNoError(err)
 	defer directory.Close()
-	exported, recordCount := map[string]string{}, 0
+	exported = map[string]string{}
 	for _, selected := range directory.ListPartitions() {
 		c.requireNoError(directory.ReadPartition(c.newContext(), selected, func(view *partition.View) error {
-			return view.ScanReadable(t.Context(), func(key, value []byte) {
+			return view.ScanReadable(c.t.Context(), func(key, value []byte) {
 				exported[string(key)] = string(value)
 				recordCount++
 			})
 		}))
 	}
-	if recordCount != len(records.values) || !maps.Equal(exported, records.values) {
-		t.Errorf("the ranges have %d records, which differ from the partition's %d", recordCount, len(records.values))
-	}
+	return exported, recordCount
 }

@@ -56,7 +56,7 @@ func TestGroupWithoutItsVolumesWaitsForThem(t *testing.T) {
 	nodes, records := listInitialMembers(sourceGroup), c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "value")
 	c.requireCommandFailure("needs no rebuild", "group rebuild %d --yes", sourceGroup)
-	c.requireCommandFailure("only a data group", "group rebuild 0 --yes")
+	c.requireCommandFailure("needs no rebuild", "group rebuild 0 --yes")
 	c.requireCommandFailure("add --yes", "group rebuild %d", sourceGroup)
 
 	c.applyToNodes(c.KillNode, listInitialMembers(controlGroup)...)

@@ -36,7 +36,7 @@ type workload struct {
 func (s *simulation) startWorkload(model *partitionModel, load *workload) {
 	var issue func()
 	issue = func() {
-		if load.isStopped {
+		if load.isStopped || model.mergedInto != nil {
 			return
 		}
 		s.schedule(s.drawDuration(0, 2*load.interval), issue)
@@ -173,10 +173,12 @@ func (s *simulation) checkAcknowledgement(
 // sendRead scans some keys, which must reflect every write that was committed before now.
 func (s *simulation) sendRead(to *node, model *partitionModel) {
 	minVersion, start, maxEndKey := model.version, s.random.IntN(model.keyCount), model.endKey
+	mergeCount := model.mergeCount
 	s.sendMessage(nil, to, func() {
 		to.readPartition(model.name, func(local *store) {
 			s.counts["read served"]++
-			if startKey, endKey := local.getOwnKeys(); startKey != model.startKey || endKey > maxEndKey {
+			startKey, endKey := local.getOwnKeys()
+			if local.model == model && model.mergeCount == mergeCount && endKey > maxEndKey || startKey != model.startKey {
 				s.failf("a read of %s sees keys [%d, %d), expected at most [%d, %d)", model.name, startKey, endKey, model.startKey, maxEndKey)
 			}
 			if !local.isReadUnchecked {

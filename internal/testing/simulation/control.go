@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 type moveRecord struct {
 	model               *partitionModel
 	source, destination *group
+	// The move carries the keys [startKey, endKey).
+	startKey, endKey int
 	// spec is replaced, not modified, since commands share it.
 	spec        *clusterpb.MoveSpec
 	isCancelled bool
@@ -38,7 +41,7 @@ type moveRecord struct {
 }
 
 func (s *simulation) findMove(id uint64) *moveRecord {
-	for _, model := range s.models {
+	for _, model := range slices.Concat(s.models, s.mergedModels) {
 		for _, move := range model.moves {
 			if move.spec.Id == id {
 				return move
@@ -53,7 +56,7 @@ func (s *simulation) findMove(id uint64) *moveRecord {
 func (s *simulation) startMove(
 	model *partitionModel, destination *group, options *bulkmoverpb.MoveOptions, reversesID uint64,
 ) *moveRecord {
-	move := &moveRecord{model: model, source: model.owner, destination: destination,
+	move := &moveRecord{model: model, source: model.owner, destination: destination, startKey: model.startKey, endKey: model.endKey,
 		prepareIndexes: map[uint64]uint64{}, spec: &clusterpb.MoveSpec{
 			Id: s.allocateID(), Partition: model.name, Destination: destination.address, Options: options, Revision: 1,
 			ReversesMoveId: reversesID,
@@ -123,13 +126,15 @@ func (s *simulation) classifyAbort(move *moveRecord) string {
 	return ""
 }
 
-// runOperator takes one random action on the partition's latest move, or starts another or a split.
+// runOperator takes one random action on the partition's latest move, or starts another, a split or a merge.
 func (s *simulation) runOperator(model *partitionModel) {
-	if model.isSplitting {
+	if model.isChangingBounds {
 		return
 	}
-	if len(model.moves) == 0 || model.moves[len(model.moves)-1].hasEnded {
-		if pairCount := (model.endKey - model.startKey) / 2; pairCount > 1 && len(s.models) < maxRangeCount && s.drawChance(s.splitProbability) {
+	if model.isIdle() {
+		if s.mergeProbability > 0 && model.nextRange != nil && s.drawChance(s.mergeProbability) {
+			s.advanceMerge(model)
+		} else if pairCount := (model.endKey - model.startKey) / 2; pairCount > 1 && len(s.models) < maxRangeCount && s.drawChance(s.splitProbability) {
 			s.startSplit(model, model.startKey+2*(1+s.random.IntN(pairCount-1)))
 		} else {
 			s.startRandomMove(model)

@@ -25,8 +25,8 @@ func (s *simulation) pollUntil(description string, timeout time.Duration, isDone
 
 // finishMoves lifts every operator's restriction, and waits until each move has released its source.
 func (s *simulation) finishMoves() {
-	s.pollUntil("every split has committed", progressTimeout, func() bool {
-		return !slices.ContainsFunc(s.models, func(model *partitionModel) bool { return model.isSplitting })
+	s.pollUntil("every split and merge has committed", progressTimeout, func() bool {
+		return !slices.ContainsFunc(s.models, func(model *partitionModel) bool { return model.isChangingBounds })
 	})
 	for _, model := range s.models {
 		for _, move := range model.moves {
@@ -75,7 +75,7 @@ func (s *simulation) waitForConvergence() {
 }
 
 func (n *node) hasConverged() bool {
-	if !n.isRunning() || len(n.staging)+len(n.downloads)+len(n.exports)+len(n.clones)+len(n.catalog.GetProvisionalStores()) > 0 ||
+	if !n.isRunning() || len(n.staging)+len(n.downloads)+len(n.exports)+len(n.clones) > 0 || n.catalog.NeedsDivider() ||
 		n.appliedIndex != uint64(len(n.group.committed)) {
 		return false
 	}

@@ -98,6 +98,8 @@ func (s *store) exportTransfer(request *clusterpb.ExportRequest) (*clusterpb.Exp
 	}
 	var records []record
 	maxBytes := min(cmp.Or(request.MaxChunkBytes, transfer.MaxChunkFileBytes), transfer.MaxChunkFileBytes)
+	// A large record stands for many real ones, so a limit below it cannot be modelled. It must not split off the neighbour.
+	maxBytes = max(maxBytes, min(s.model.largeRecordBytes+s.model.smallRecordBytes, transfer.ChunkBytes))
 	records, chunk.Range = s.readRecords(chunk.Range, maxBytes)
 	chunk.File = s.buildFile(records)
 	for _, member := range records {

@@ -4,13 +4,10 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-const (
-	// forwarderTimeout is that of package bulk.
-	forwarderTimeout      = 3 * time.Second
-	forwarderPollInterval = 20 * time.Millisecond
-)
+const forwarderPollInterval = 20 * time.Millisecond
 
 // downloadFromForwarder advances running for as long as the request's forwarder delivers, and then calls
 // continueFromHolder, also if nothing is left.
@@ -35,7 +32,7 @@ func (n *node) downloadFromForwarder(
 		case running.arrivedBytes == running.sizeBytes:
 			n.counts["file forwarded"]++
 			continueFromHolder()
-		case isCancelled() || waited > forwarderTimeout || forwarder.process == nil && !forwarder.hasLostPower:
+		case isCancelled() || waited > transfer.GetForwarderTimeout(request) || forwarder.process == nil && !forwarder.hasLostPower:
 			n.counts["forwarder bypassed"]++
 			continueFromHolder()
 		case availableBytes <= running.arrivedBytes:

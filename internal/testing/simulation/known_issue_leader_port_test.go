@@ -12,7 +12,7 @@ import (
 )
 
 // The destination's leader receives Raft's messages and no call, as in a host that has a port for each. See
-// journal/bug-blocked-leader-port-stalls-move.md.
+// journal/bugs/moves.md#blocked-leader-port-stalls-move.
 func TestKnownIssueMoveWaitsForADestinationLeaderThatReceivesNoCall(t *testing.T) {
 	const moveTimeout = time.Minute
 	var violation error

@@ -17,7 +17,7 @@ func TestRepairEndsUnderWritesThatTheLogRetainsForSeconds(t *testing.T) {
 	}
 }
 
-// See journal/bug-repair-under-heavy-overwrites.md.
+// See journal/bugs/repair.md#repair-under-heavy-overwrites.
 func TestKnownIssueRepairLastsAsLongAsWritesThatOutrunTheLogRetention(t *testing.T) {
 	knownissue.ExpectFailure(t, checkRepairEndsUnderWrites(t, 400*time.Millisecond))
 }

@@ -58,8 +58,13 @@ func TestOppositeMovesFillTheDisks(t *testing.T) {
 			t.Logf("%.0f MB/s; the destination's leader has sent %.0f MB/s, and a follower %.0f", rate/1e6,
 				float64(move.destination.getLeader().sentBytes)/duration.Seconds()/1e6,
 				float64(move.destination.listFollowers()[0].sentBytes)/duration.Seconds()/1e6)
-			if rate < 0.85*profile.diskBytesPerSecond/2 {
-				t.Error("expected 85% of half of the disk's rate")
+			if rate < 0.9*profile.diskBytesPerSecond/2 {
+				t.Error("expected 90% of half of the disk's rate")
+			}
+			for _, n := range move.destination.nodes {
+				if share := float64(n.sentBytes) / float64(n.receivedBytes); share > 1.1 {
+					t.Errorf("%v has sent %.2f times what it has received; expected at most 1.1", n, share)
+				}
 			}
 		}
 	})
@@ -122,4 +127,23 @@ func TestMoveKeepsFourFifthsOfItsRateAroundAnyFollower(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLeaderHelpsTheOnlyFollowerWhileExportsLimitTheRate(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newLinkConfig(hardware{120e6, 290e6}, 1, 40*time.Second), 100*time.Millisecond, func(s *simulation) {
+		for _, n := range s.groups[0].nodes {
+			n.rateDivisor = 2.5
+		}
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.runFor(3 * time.Second)
+		rateBefore, follower := s.measureCopyRate(move, 10*time.Second), move.source.listFollowers()[0]
+		follower.crashProcess(true)
+		s.runFor(3 * time.Second)
+		share := s.measureCopyRate(move, 15*time.Second) / rateBefore
+		if t.Logf("the move has kept %.2f of %.0f MB/s", share, rateBefore/1e6); share < 0.8 {
+			t.Error("expected 0.8")
+		}
+		follower.startProcess()
+	})
 }

@@ -20,19 +20,20 @@ const (
 // flow is a download in that model.
 type flow struct {
 	*download
-	id               stagedFileID
-	receiver         *node
-	process          *process
-	holder, sender   *node
-	waitedForSending time.Duration
-	isCancelled      func() bool
-	respond          func(error)
+	id                                 stagedFileID
+	receiver                           *node
+	process                            *process
+	holder, sender                     *node
+	waitedForSending, forwarderTimeout time.Duration
+	isCancelled                        func() bool
+	respond                            func(error)
 }
 
 func (n *node) startFlow(request *clusterpb.StageFileRequest, running *download, isCancelled func() bool, respond func(error)) {
 	started := &flow{
 		download: running, id: stagedFileID{request.StoreId, getFileID(request.File)}, receiver: n, process: n.process,
 		holder: n.nodesByAddress[request.Holder.HostPort], isCancelled: isCancelled, respond: respond,
+		forwarderTimeout: transfer.GetForwarderTimeout(request),
 	}
 	if started.sender = started.holder; request.Forwarder != nil {
 		started.sender = n.nodesByAddress[request.Forwarder.HostPort]
@@ -118,7 +119,7 @@ func (f *flow) finishTick() bool {
 		f.respond(nil)
 	case f.isCancelled():
 		f.respond(errCancelled)
-	case isForwarded && (f.sender.process == nil || f.waitedForSending > forwarderTimeout):
+	case isForwarded && (f.sender.process == nil || f.waitedForSending > f.forwarderTimeout):
 		f.sender = f.holder
 		f.receiver.counts["forwarder bypassed"]++
 		return false

@@ -67,7 +67,10 @@ type partitionModel struct {
 	// The model is that of the keys [startKey, endKey). nextRange has the following ones, and is nil for the last range.
 	startKey, endKey int
 	nextRange        *partitionModel
-	isSplitting      bool
+	// isChangingBounds is true during a split or a merge. mergedInto is nil until the range has ended in a merge.
+	isChangingBounds bool
+	mergedInto       *partitionModel
+	mergeCount       int
 	// version counts the committed writes, and histories holds each key's values by version.
 	version   uint64
 	histories []keyHistory
@@ -104,7 +107,9 @@ func (s *simulation) createPartition(shape partitionShape, owner *group) {
 }
 
 func (s *simulation) findModel(name string) *partitionModel {
-	return s.models[slices.IndexFunc(s.models, func(model *partitionModel) bool { return model.name == name })]
+	// A delayed command can begin a move of a range that has been merged since.
+	models := slices.Concat(s.models, s.mergedModels)
+	return models[slices.IndexFunc(models, func(model *partitionModel) bool { return model.name == name })]
 }
 
 // recordCommittedWrite applies write to model at most once.
@@ -113,6 +118,9 @@ func (s *simulation) recordCommittedWrite(model *partitionModel, write *clusterp
 	_, hasApplied := model.outcomes[write]
 	if hasApplied && write.Partition != model.name {
 		s.counts["write repeated at another range"]++
+	}
+	if hasApplied && isStale && model.mergeCount > 0 {
+		s.counts["write repeated after a merge"]++
 	}
 	switch {
 	case model.refused[write] || hasApplied && write.Id == nil:

@@ -95,6 +95,29 @@ func TestMoveAbortsWhenAFileIsLostEverywhere(t *testing.T) {
 	})
 }
 
+func TestMoveAbortsWhenAFileIsLostEverywhereAlthoughItsMoverChanges(t *testing.T) {
+	runScenario(t, newConfig(1, 30), 100*time.Millisecond, func(s *simulation) {
+		held := s.holdCalls(func(_ *node, request proto.Message) bool {
+			return len(asCommand(request).GetIngest().GetTransfer().GetChunks()) > 0
+		})
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.runFor(3 * time.Second)
+		for _, n := range move.destination.nodes {
+			clear(n.staging)
+		}
+		s.interceptCall = nil
+		deliverCalls(*held)
+		for range 3 {
+			if s.runFor(19 * time.Second); move.hasEnded {
+				s.failf("the move has ended within a minute: %s", move.abortReason)
+			}
+			move.source.getLeader().transferLeadership()
+		}
+		s.waitUntil("the move has ended", 10*time.Second, func() bool { return move.hasEnded })
+		s.waitForAbort(move, "a staged file is lost")
+	})
+}
+
 // The source is gone for good, one destination replica is destroyed, and the others lose power.
 func TestCompletedMoveSurvivesTheLossOfAMinority(t *testing.T) {
 	for position := range groupSize {

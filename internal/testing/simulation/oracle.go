@@ -61,6 +61,7 @@ func (g *group) observeCommit(index uint64, committed *entry) {
 		return
 	}
 	command := committed.command
+	g.checkMergeRelease(command.GetReleaseMergeSource().GetStoreId())
 	effect, err := g.reference.Apply(index, command)
 	g.committed, g.verdicts = append(g.committed, committed), append(g.verdicts, verdict{effect, err != nil})
 	if command == nil {
@@ -76,7 +77,9 @@ func (g *group) observeCommit(index uint64, committed *entry) {
 	if split := command.GetSplitPartition(); split != nil && effect.IsStoreCommand {
 		g.recordSplit(split, effect.StoreID)
 	}
-	if effect.IsStoreCommand {
+	if effect.IsStoreCommand && command.GetMergePartitions() != nil {
+		g.recordMerge(index, effect.StoreID)
+	} else if effect.IsStoreCommand {
 		g.applyToReference(index, command, effect.StoreID)
 	}
 	if effect.SecondStoreID != 0 {

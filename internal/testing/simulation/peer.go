@@ -35,7 +35,7 @@ var errCopyUnavailable = bulkmoverpb.NewUnavailable("the copy is under repair, w
 func (n *node) handleRequest(c *call, respond responder) {
 	switch request := c.request.(type) {
 	case *clusterpb.Command:
-		if err := n.admitWrite(request.GetWrite()); err != nil {
+		if err := n.admitCommand(request); err != nil {
 			respond(nil, err)
 			return
 		}
@@ -103,12 +103,17 @@ func (n *node) handleRequest(c *call, respond responder) {
 	}
 }
 
-// admitWrite accepts nil. It leaves the lifecycle to the check at apply, which must suffice.
-func (n *node) admitWrite(write *clusterpb.Write) error {
+// admitCommand leaves the lifecycle to the check at apply, which must suffice.
+func (n *node) admitCommand(command *clusterpb.Command) error {
+	write, isOverCap := command.GetWrite(), len(n.log) > replica.LogCapFactor*n.logRetention
+	if isOverCap && replica.IsTransferCommand(command) {
+		n.counts["transfer refused at the log cap"]++
+		return errCopyUnavailable
+	}
 	if write == nil {
 		return nil
 	}
-	if len(n.log) > replica.LogCapFactor*n.logRetention {
+	if isOverCap {
 		n.counts["write refused at the log cap"]++
 		return errCopyUnavailable
 	}
@@ -213,6 +218,7 @@ func (n *node) watchStore(request *clusterpb.WatchStoreRequest, respond responde
 			} else if local.isOutdated() {
 				report.OutdatedState = state
 			}
+			local.blockedTimer.FillReport(n.getTime(), report)
 		}
 		n.fillSplitReport(n.copies[storeID], request, report)
 		respond(report, nil)

@@ -40,7 +40,7 @@ var expectedEvents = []string{
 	"copy restarted", "cutover attempt given up", "command refused at apply", "chunk rejected", "change batch rejected", "export below the floor",
 	"missing file obtained", "command dropped for a repair", "incremental repair", "repair from an empty store", "repair finished",
 	"write omitted from a change batch", "rewritten key omitted from a change batch",
-	"command read from the log", "samples compared",
+	"command read from the log", "samples compared", "transfer refused at the log cap",
 	"write acknowledged", "read served", "write repeated", "write repeated after its eviction", "write result exported",
 }
 

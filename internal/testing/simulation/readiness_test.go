@@ -65,6 +65,21 @@ func TestCutoverWaitsTenSecondsForALaggingReplica(t *testing.T) {
 	}
 }
 
+func TestCutoverDoesNotWaitForAReplicaThatCannotCatchUpInTime(t *testing.T) {
+	// The partition takes 20 s at the full rate.
+	runScenario(t, newConfig(1, 240), 100*time.Millisecond, func(s *simulation) {
+		move := s.startFirstMove(&bulkmoverpb.MoveOptions{})
+		s.runFor(2 * time.Second)
+		follower := move.destination.listFollowers()[0]
+		follower.rateDivisor = 10
+		s.waitUntil("the coverage is full", time.Minute, func() bool { return keyrange.IsFull(move.getIncomingState().GetCoverage()) })
+		if wait, leftBehind := s.releaseCutover(move); wait > time.Second || !slices.Equal(leftBehind, []uint64{follower.id}) {
+			s.failf("the cutover waited %s and left nodes %v behind, expected at most 1s and %v", wait, leftBehind, follower)
+		}
+		follower.rateDivisor = 1
+	})
+}
+
 func TestCutoverIncludesAReplicaThatCatchesUpInTime(t *testing.T) {
 	runScenario(t, newConfig(1, 10), requestInterval, func(s *simulation) {
 		move, follower := s.holdMoveAheadOfSlowFollower()

@@ -46,6 +46,8 @@ type config struct {
 	isAtVersion4 bool
 	// splitProbability is the share of an operator's moves that are splits instead. Unless it is 0, writes allow any prefixes.
 	splitProbability float64
+	// mergeProbability is the share of an operator's actions on an idle range that lead to its merge with the next one.
+	mergeProbability float64
 	// trace, if set, receives one line for each call, commit and fault.
 	trace io.Writer
 }
@@ -100,6 +102,8 @@ type simulation struct {
 
 	// onAppend and onCommit, if set, see each command that a leader appends and a group commits.
 	onAppend, onCommit func(*group, *clusterpb.Command)
+	// mergedModels has the ranges that merges have removed from models.
+	mergedModels []*partitionModel
 	// onSplit, if set, sees the upper range of each split, and onSplitSync the node of each durable step of one.
 	onSplit     func(*partitionModel)
 	onSplitSync func(*node)

@@ -26,10 +26,10 @@ func (s *simulation) startSplit(model *partitionModel, key int) {
 			AtomicPrefix: prefix, UpperMillionths: s.random.Uint32N(storemachine.Millionths + 1),
 		}}},
 	}
-	model.isSplitting = true
+	model.isChangingBounds = true
 	var propose func()
 	propose = func() {
-		if model.isSplitting = owner.references[id] == nil; !model.isSplitting {
+		if model.isChangingBounds = owner.references[id] == nil; !model.isChangingBounds {
 			return
 		}
 		s.schedule(controlPollInterval, propose)
@@ -48,7 +48,7 @@ func (g *group) recordSplit(split *clusterpb.SplitPartition, parentID uint64) {
 	lower, key := parent.model, int(binary.BigEndian.Uint32(split.Key))
 	lower.epoch++
 	upper := *lower
-	upper.name, upper.startKey, upper.moves, upper.isSplitting = split.UpperPartition, key, nil, false
+	upper.name, upper.startKey, upper.moves, upper.isChangingBounds = split.UpperPartition, key, nil, false
 	upper.histories = cloneHistories(lower.histories)
 	lower.endKey, lower.nextRange = key, &upper
 	g.models = append(g.models, &upper)
@@ -74,6 +74,9 @@ func cloneHistories(histories []keyHistory) (cloned []keyHistory) {
 
 // findRange returns the range that has key now, given one that had it earlier.
 func (p *partitionModel) findRange(key int) *partitionModel {
+	for p.mergedInto != nil {
+		p = p.mergedInto
+	}
 	for key >= p.endKey {
 		p = p.nextRange
 	}

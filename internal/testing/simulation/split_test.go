@@ -36,7 +36,7 @@ func newSplitConfig(seed uint64) config {
 // splitAndWait returns the upper range.
 func (s *simulation) splitAndWait(model *partitionModel, key int) *partitionModel {
 	s.startSplit(model, key)
-	s.waitUntil("the split has committed", time.Minute, func() bool { return !model.isSplitting })
+	s.waitUntil("the split has committed", time.Minute, func() bool { return !model.isChangingBounds })
 	return model.nextRange
 }
 

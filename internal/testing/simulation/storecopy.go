@@ -9,6 +9,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/mover"
 	"github.com/porchester-graph/bulkmover/move/repair"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
@@ -29,7 +30,8 @@ type storeCopy struct {
 	store   *store
 	machine *storemachine.Machine
 
-	isUsable, isWaitingForFile, isRemoved bool
+	isUsable, isWaitingForFile, isAwaitingMergeSource, isRemoved bool
+	blockedTimer                                                 mover.BlockedTimer
 	// isDamaged is true if the store is no basis for a repair.
 	isDamaged bool
 	// isBusy is true while a step, a fetch or a repair is scheduled or running.
@@ -76,7 +78,7 @@ func (n *node) removeStore(id uint64) {
 func (c *storeCopy) isRepairing() bool { return c.repair != nil || c.isAwaitingLaggingParent }
 
 func (c *storeCopy) isLagging() bool {
-	return c != nil && (c.isRepairing() || c.isWaitingForFile || c.machine.IsDisputed())
+	return c != nil && (c.isRepairing() || c.isWaitingForFile || c.isAwaitingMergeSource || c.machine.IsDisputed())
 }
 
 // isOutdated reports whether the copy, which may be nil, exports to repairs although it is not usable.
@@ -141,6 +143,7 @@ func (c *storeCopy) step() {
 		return
 	}
 	next := c.getNextStep()
+	c.isAwaitingMergeSource = false
 	switch next.Action {
 	case storemachine.MarkDivergent, storemachine.Repair:
 		if next.Action == storemachine.MarkDivergent {
@@ -154,6 +157,10 @@ func (c *storeCopy) step() {
 		if missing := c.findMissingFile(first.Command.GetIngest().GetTransfer()); missing != nil {
 			c.isUsable, c.repair, c.isWaitingForFile = true, nil, true
 			c.fetchFile(first, missing)
+			return
+		}
+		if first.Command.GetMergePartitions() != nil {
+			c.stepMerge(first.Index)
 			return
 		}
 		if first.Command.GetSplitPartition() != nil && c.cloneForSplitOffStores(first.Index) {

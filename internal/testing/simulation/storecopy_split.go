@@ -136,6 +136,7 @@ func (c *storeCopy) rescanStore() {
 // fillSplitReport handles the fields of a WatchStore call that concern splits. local may be nil.
 func (n *node) fillSplitReport(local *storeCopy, request *clusterpb.WatchStoreRequest, report *clusterpb.StoreReport) {
 	if report.State != nil {
+		report.IsLagging = report.IsLagging || local.isAwaitingMergeSource
 		if request.RequestsDigestScan {
 			local.scanDigestCorrection()
 		}
@@ -158,9 +159,9 @@ func (c *storeCopy) getReadBackIndex() uint64 {
 	return 0
 }
 
-// superviseDivider makes a leader run a divider while a digest is provisional.
+// superviseDivider makes a leader run a divider while its catalog needs one.
 func (n *node) superviseDivider() {
-	if running := n.resolvers[dividerID]; running != nil && !running.isStopped || len(n.catalog.GetProvisionalStores()) == 0 {
+	if running := n.resolvers[dividerID]; running != nil && !running.isStopped || !n.catalog.NeedsDivider() {
 		return
 	}
 	calls := transfer.NewCalls(n.getTime())

@@ -22,8 +22,12 @@ const (
 	lastIDKey         = "last-id"
 	LoadedTermKey     = "loaded-term"
 	groupChangesKey   = "group-changes"
+	rebuildKey        = "rebuild"
 	originsKey        = "operation-origins"
 	SequenceKeyPrefix = "sequence/"
+
+	BalancerSettingsKey = "balancer/settings"
+	balancerHistoryKey  = "balancer/history"
 )
 
 // FormatGroupKey, FormatMoveKey, FormatEntryKey and FormatProgressKey return the key of each kind of record.
@@ -44,6 +48,11 @@ type Changes struct {
 	GroupChanges []*clusterpb.GroupChange
 	// Origins replaces the stored list unless it is nil. It needs cluster version 5.
 	Origins []*bulkmoverpb.OperationOrigin
+	// Rebuild replaces the stored one unless it is nil. It needs cluster version 5.
+	Rebuild *clusterpb.ControlRebuild
+	// BalancerSettings and BalancerHistory replace the stored ones unless they are nil. They need cluster version 5.
+	BalancerSettings *bulkmoverpb.BalancerSettings
+	BalancerHistory  []*bulkmoverpb.BalancerAction
 	// MinSequenceNumbers changes the lowest sequence number of each object; 0 is a deletion.
 	MinSequenceNumbers map[string]uint64
 	// Reservation, unless it is zero, replaces that of ReplacedReservationTerm and deletes UnreservedTerm.
@@ -79,7 +88,7 @@ func (c *Changes) AllocateID() uint64 {
 // IsEmpty reports whether c needs no write.
 func (c *Changes) IsEmpty() bool {
 	return len(c.Groups)+len(c.Entries)+len(c.Moves)+len(c.GroupChanges)+len(c.MinSequenceNumbers) == 0 &&
-		c.Reservation.Limit == 0
+		c.BalancerSettings == nil && c.BalancerHistory == nil && c.Reservation.Limit == 0
 }
 
 // EditGroup adds a copy of record to the change set and returns the copy.
@@ -113,6 +122,16 @@ func (c *Changes) EncodeMutations() ([]*bulkmoverpb.Mutation, error) {
 	if c.Origins != nil {
 		kind := &clusterpb.ControlRecord_OperationOrigins{OperationOrigins: &clusterpb.OperationOrigins{FirstOperations: c.Origins}}
 		records[originsKey] = &clusterpb.ControlRecord{Kind: kind}
+	}
+	if c.Rebuild != nil {
+		records[rebuildKey] = &clusterpb.ControlRecord{Kind: &clusterpb.ControlRecord_Rebuild{Rebuild: c.Rebuild}}
+	}
+	if c.BalancerSettings != nil {
+		records[BalancerSettingsKey] = &clusterpb.ControlRecord{Kind: &clusterpb.ControlRecord_BalancerSettings{BalancerSettings: c.BalancerSettings}}
+	}
+	if c.BalancerHistory != nil {
+		kind := &clusterpb.ControlRecord_BalancerHistory{BalancerHistory: &bulkmoverpb.BalancerHistory{Actions: c.BalancerHistory}}
+		records[balancerHistoryKey] = &clusterpb.ControlRecord{Kind: kind}
 	}
 	if c.Reservation.Limit != 0 {
 		records[LoadedTermKey], records[formatReservationKey(c.ReplacedReservationTerm)] = nil, nil
@@ -185,6 +204,12 @@ func (c *Changes) DecodeRecord(key, value []byte) error {
 		expectedKey, c.GroupChanges = groupChangesKey, kind.GroupChanges.Changes
 	case *clusterpb.ControlRecord_OperationOrigins:
 		expectedKey, c.Origins = originsKey, kind.OperationOrigins.GetFirstOperations()
+	case *clusterpb.ControlRecord_Rebuild:
+		expectedKey, c.Rebuild = rebuildKey, kind.Rebuild
+	case *clusterpb.ControlRecord_BalancerSettings:
+		expectedKey, c.BalancerSettings = BalancerSettingsKey, kind.BalancerSettings
+	case *clusterpb.ControlRecord_BalancerHistory:
+		expectedKey, c.BalancerHistory = balancerHistoryKey, kind.BalancerHistory.GetActions()
 	case *clusterpb.ControlRecord_MinSequenceNumber:
 		if term, isReservation := parseReservationTerm(string(key)); isReservation {
 			c.Reservation = SequenceReservation{Term: term, Limit: kind.MinSequenceNumber}
