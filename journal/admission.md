@@ -40,6 +40,15 @@ The model lacks damaged logs, the formation of a group, moves and a restored con
 for another one, since accepting that would abort its cutovers for nothing. It needs two statuses a second apart, so that it takes no election for a wait.
 
 After a power loss without one node of each group, with two running moves and a queued one, the command took 10.9 s for 21 groups on four cores (one run). 81 groups did not start on those cores.
+
+With 81 groups on eight cores the command at first failed after 20 s. The control leader searched each waiting group for a leader 30 times per second, and so did each relay of its
+polls, and a status took longer than the command's 3 s. A group whose majority reports that it waits now gets one round of calls per second, and no relay. With 17 waiting groups
+and 8 moves, that took the leader from 0.48 to 0.28 cores and the other control node from 0.23 to 0.11 (one run each). The command also waits 15 s for a status once the control group is accepted.
+The [next runs](../docs/performance.md#recovery-of-80-groups) had both changes and a core for the control group, so the share of each is unknown.
+
+The guess that 243 nodes would fit, at 0.008 cores each, was wrong. That is the cost of an idle node, and a node that has just started or waits is not idle: it used 0.05 cores.
+At the default election timeout the saturated cores caused thousands of elections, and neither of two clusters took its partitions. Nor did one at 1 s.
+
 A dry run cannot see the data groups while the control group waits, because a client may not call their peer services.
 
 ## A request to join delayed an acceptance

@@ -71,7 +71,7 @@ Nine nodes and the command shared four cores of a machine with a load average of
 
 The goal was 80% of a move's rate. The medians reach it, that of one restore series narrowly (81%); one restore had 59% of the move before it. The runs last 1 to 4 s, so their start counts.
 
-The p99 ratios in `docs/performance.md` are from the first series' code, and are above 2 for a move too. The probable cause is that all processes shared the cores. They say nothing about separate machines.
+The first series' code had p99 ratios of 2.5 to 7.4 for a backup, 2.4 to 3.6 for a restore and 2.1 to 3.1 for a move. The probable cause is that all processes shared the cores. They say nothing about separate machines.
 
 - **Writeback.** With one sync for each file, on the nodes' disk, the write p99 during a backup was 21.5, 24.2 and 23.2 ms, against 7 to 8 ms idle. With writeback every 256 KiB it was 14.4, 49.9 and 19.5 ms.
   That is not conclusive. It stays because it bounds dirty pages.
@@ -79,6 +79,41 @@ The p99 ratios in `docs/performance.md` are from the first series' code, and are
 - **S3.** With SeaweedFS on the same cores, one run of 400 MB took 4.6 s to create and 2.3 s to restore.
 - `--all` took 3.4 s for 101 small partitions, and 1.6 s when repeated.
 - Debian's packages and dependencies, 347,000 records, were loaded, backed up to S3 and restored into another cluster with equal digests.
+
+## The protocol of a move in both directions
+
+Reads and disk writes had a move's pacers, CPU slots and guard. Three things differed:
+
+| Difference | Effect | Now |
+| --- | --- | --- |
+| A download reported no delay | The sender's link limit could only rise, and left the link's queue to the guard | Grants report it |
+| An upload was paced only as the node read it | Each of up to 16 streams could send its whole gRPC window at the link's speed, and the node measured no delay | The node grants each block |
+| The check of an upload was charged its decompressed size | Up to four times what an export is charged | It is charged as an export is |
+
+Package `bulk` now runs inside the gRPC stream of each file, and the command has a `bulk.Service` without limits. That replaced both loops and the command's own rate limit. Adding a timestamp to the old messages
+would not do: the time in gRPC's receive buffer would count as the link's. Two details:
+
+- A stream carries one file, so its lowest delay could include a standing queue. The streams from one sender share that minimum.
+- A receiver chooses the size of a block, and the command knows no link. I first let the sender pace a block of 256 KiB in parts. A younger file gets one part per second, so its block would have passed the timeout of 5 s.
+  The command asks for 64 KiB instead.
+
+`TestSpeedOfBackupsBesideAMove` gave the worst p99 ratio of each of three rounds. Everything shared four cores of a machine whose load average was 70 to 250, except in the last row.
+
+| `blobs` | Create | Restore | Move |
+| --- | --- | --- | --- |
+| `slow`, 600 MB, without grants | 2.00, 1.93, 1.75 | 1.97, 2.31, 1.92 | 1.86, 1.88, 1.83 |
+| The same with grants | 1.77, 1.90, 1.66 | 2.11, 2.04, 1.87 | 2.05, 1.92, 1.79 |
+| `reference`, 1.2 GB, without grants | 1.62, 1.83, 1.70 | 2.13, 2.65, 2.32 | 2.35, 2.13, 1.88 |
+| The same with grants | 2.47, 1.75, 2.24 | 2.26, 2.69, 2.71 | 1.96, 1.79, 1.95 |
+| 1 GB with grants, 10 s to settle in place of 2, and the command at idle priority | 1.07, 1.13, 0.98 | 2.03, 1.69, 1.69 | 2.31, 2.45, 1.89 |
+| 2 GB with grants, on 16 cores | 1.52, 1.20, 1.39 | 2.09, 1.72, 2.04 | 1.99, 1.89, 2.02 |
+
+**These runs show no gain from the grants.** Every profile's disk is slower than its link, so none has the case that they are for, and the noise is larger than any difference. They stay because a real link can be the limit.
+The fifth row suggests that on four cores the command's own CPU time, which no guard sees, was much of the harm; it also lowered the backup's rate to 44 to 120 MB/s.
+
+If only the CPU limits, a restore is slower than a move. For 2.5 GB of 64-byte records on four cores, a move of the loaded tables took 2.0, 2.5 and 2.7 s, the backup 1.8, 1.6 and 1.8 s, and the restore 4.3, 4.1 and 4.5 s.
+The move copies whole blocks. The restore checks each record with Pebble's iterator, at 1.6 CPU s/GB, and passes gRPC. `blocktable` would be faster, but would not prove that Pebble can read a file from outside.
+For 1 GB, the restore took 2.3 and 2.0 s at first, 2.0 and 1.8 s with the lower charge, and 2.1 and 2.3 s with the grants.
 
 ## Found by a model-run test
 

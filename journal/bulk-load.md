@@ -41,3 +41,34 @@ A padded header (`key, value`) is refused, because its rows' spaces could be pad
 
 Each replica wrote 1.01 bytes for each stored byte. Decoding takes 360 ns for a record of JSON Lines and 170 ns for one of CSV. Sorting takes about 500 ns, merging 250 ns
 and building the table 430 ns.
+
+## Half the CPU time
+
+That `import` was only of the first quarter, where it is fastest, and `load` took 24 CPU s/GB. `BenchmarkVisitRecords` and `BenchmarkSort` give each change by itself, in ns for each record of 64 bytes.
+Old and new alternated on a busy machine.
+
+| Change | Old | New |
+| --- | --- | --- |
+| A JSON line in the usual form, without escapes, is scanned eight bytes at a time. Any other line, and every error, is left to the general decoder. | 268, 211, 174 | 43, 45, 41 |
+| The end of a CSV field is found by `bytes.IndexByte` | 62, 58, 46 | 52, 47, 44 |
+| Writing runs: a radix sort, overlapped cache misses, and no second encoding of a record | 325, 309, 290 | 197, 150, 118 |
+| The same for keys that share 33 bytes, which one pass now skips | 355, 391, 316 | 168, 150, 140 |
+| Merging 40 runs by offset-value codes, without a branch at each level | 111, 98, 91 | 70, 70, 69 |
+| The same for those keys | 144, 109, 106 | 61, 56, 54 |
+
+- Go has no prefetch instruction. Reading one byte from each of 64 records in a loop has the same effect, because no read depends on another.
+- A worker's sequence number was an 8-byte allocation, and its updates took 5% of the profile, probably because all workers' shared a cache line. It is now padded; that was not measured by itself.
+- **Huge pages for the buffers gained nothing:** 10.3, 9.0 and 11.3 CPU s/GB with `MADV_HUGEPAGE`, and 9.7, 8.9 and 9.8 without. They were removed.
+- Compression and decompression, of the runs and of the tables, are now the largest part, at a fifth. Runs without compression would need 2.5 times the temporary space.
+
+The whole 5.0 GB, with six nodes and the command on four cores, the input on a disk, and all else in memory. Every run gave the same digest.
+
+| The machine's load average | Command | Time, s | CPU of the command, s |
+| --- | --- | --- | --- |
+| 230 to 300 | Old `load` | 73, 83, 73 | 161, 159, 163 |
+| | New `load`, in turns with that | 51, 53, 59 | 84, 85, 86 |
+| | `import` of the four files, one run | 134 + 207 + 200 + 298 = 840 | 185 |
+| 30 to 130 | Old `load` | 46 | 123 |
+| | New `load` | 27.6, 26.1, 28.4 | 58, 52, 59 |
+
+So `load` is 14 to 16 times as fast as `import` on equal cores. The four cores are saturated: the nodes take a third of them. The new code has not been run on more.

@@ -47,10 +47,6 @@ Later changes to the simulation's draws found two more faults, in three seeds:
 
 After these fixes, 100,000 seeds with splits pass, and one of 300,000 without them fails. In seed 40716 a source delivers an abort 226 steps after it decided it. Meanwhile the
 partition has moved to a third group, which is then restored to before that move. The abort deletes the outdated copy at its destination, which was the last. The
-source knows nothing of the later owner's disks, so this is not fixed, and the check does not exempt it. The accepted restore is what lost the partition: with a prompt
-abort, the result is the same. [The manual](../docs/recovery.md#limits) says so.
-
-## For a rebuild of the control group
-
-A rebuilt group has another incarnation, and so another start. It adopts each group as above, which also excludes a returning earlier control group unless that
-polls again. It must store an origin with a `start_id` of 0 for the IDs that it takes over, which turns their comparison off.
+source knows nothing of the later owner's disks, so a source that no longer owns the partition now revokes the move instead, and the control group frees the copy after a read
+at the owner. The node does that and not the mover, because a host without a control group would never free it. The first version covered only the source's command: on real
+processes the destination's resolver, which the simulation lacks, read the abort and deleted the copy. `TestLateAbortKeepsItsCopyUntilTheOwnerServes` has both.

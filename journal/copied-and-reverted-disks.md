@@ -8,8 +8,8 @@ A model-run audit of the third release got old values from it in three ways, eac
 2. One node was copied, ran once with another `$RUNTIME_DIRECTORY`, and was restored. Its first sync marker still matched the copy.
 3. A group's machines were reverted with their memory. They never started again, so nothing compared them with the control group's later record.
 
-We had [proved](bug-rollback-of-every-disk.md) that the first cannot be detected. The proof assumes identical disks, which file copies are not.
-The embedded example already [used that](bug-example-restored-majority.md). Package `move/origin` now has its check, for both.
+We had [proved](bugs/old-disks.md#rollback-of-every-disk) that the first cannot be detected. The proof assumes identical disks, which file copies are not.
+The embedded example already [used that](bugs/example.md#example-restored-majority). Package `move/origin` now has its check, for both.
 
 ## Copied files
 

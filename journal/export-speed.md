@@ -148,11 +148,42 @@ handler, and the rest is gRPC and the collection of each page's buffer.
 
 With `blobs`, each source follower takes 1.5 s/GB, and each destination follower, which also forwards, 2.0 to 2.5. Of that, 0.5 to 0.6 is encryption, and 0.4 the write to a file system in memory.
 
+### Own columns, and hashes in batches
+
+Pebble's column builders keep a block's exact size after every row. `blocktable` now has its own, which a test compares with Pebble's byte for byte. Small records are also hashed 2 KiB
+at a time, because a hash directly after the copy waited for the CPU's stores. Both together, for `graph` on 600 MB, with old and new running at the same time on a busy machine:
+
+| CPU s/GB | Runs |
+| --- | --- |
+| Before | 2.46, 3.11, 3.21, 3.23, 3.27, 3.27 |
+| After | 2.54, 2.90, 2.96, 2.97, 3.03, 3.05 |
+
+That is 8% of the median, where the profile had promised 20%. A quiet machine took 2.5 s/GB before, so **the goal of 2 is not met.** What remains is flat: compression 14%, the two decompressions 7%, hashes 12%,
+copies 9%, key comparisons 7%, key decoding 6% and reads 5%. Only a merge on the destination would halve it, and [the export's CPU time does not limit a move](hot-sources.md) on four cores.
+
 ### Not built
 
 | Option | Why not |
 | --- | --- |
 | The source sends its compressed blocks, and a destination follower merges them | A prototype cost the source 0.5 s/GB with TLS. It moves the same 4 s/GB to the group whose latency is promised, adds a step and a second holder to each chunk, and raises no rate. It is the only known way to reach 2 s/GB at the source when most blocks are overwritten. |
-| An own encoder for the key column | Pebble's takes about 0.7 of the 4.2 s/GB. Half of that does not pay for more of the format in this code. |
 | Sending and staging without their copies | They take 0.11 and 0.08 s/GB, and staging could omit its copy only where the link's blocks are as large as the disk's. |
 | Shorter waits of a tiny move | `move start` of one record took 43 to 56 ms, the command's start included. |
+
+## Pages of a scan
+
+`export` still cost a node about 5 CPU s/GB, and ran at 100 MB/s, because its command took 13. Four changes were measured together:
+
+- A page is built in a buffer from gRPC's pool, which returns there once the response is encoded. Each page had allocated 2 MiB.
+- Every unary page is in wire format, and a `Scan` to the end of a partition merges blocks as a snapshot's does.
+- The client decodes a unary page as it did a multiplexed one, with three allocations. **At first that gained nothing:** a node sends the records after the other fields, and the decoder expected them first.
+- The command copies a string that needs no escape, and reuses its output buffers.
+
+1 GB of loaded 64-byte records, with the nodes and the command on four cores, in turns:
+
+| | MB/s | The leader's CPU s/GB | The command's |
+| --- | --- | --- | --- |
+| Old | 107, 131, 109 | 4.4, 3.7, 4.6 | 12.7, 10.2, 12.8 |
+| New | 250, 233, 249 | 3.1, 3.2, 3.0 | 3.9, 4.1, 3.8 |
+
+The machine's load average was 30 to 70. **At about 250, the new code took 3.7, 4.3, 4.5 and 4.4 s/GB.** Of a node's time, a seventh is the socket, and a fifth is the start of each page: the tables' indexes,
+the first 32 KiB through Pebble, and small first reads. Keeping the merge open between pages would remove that, but needs state for each snapshot. The copy in marshalling stays.

@@ -123,4 +123,4 @@ The window is proportional to the neighbors' baseline, because the promise is. F
 The first second no longer differs from the others.
 
 With a lowest window of a quarter and a slow call at 1.45 times the baseline, on a host that stole CPU time, `graph` gave 3.12 and from a cutover 2.20. `writes` gave 1.68, with a goodput of 11%.
-The cause of the `graph` ratio is not known. Its sender has four times as many calls in flight as the others, and no window bounds the cost of refusing them.
+[Later work](hot-sources.md) found causes of the `graph` ratio, and lowered it to 2.17.

@@ -103,6 +103,23 @@ take checkpoints independently, and one cannot truncate until a majority has flu
 later than its peer's, that took another half retention of writes, or 30 s. Past the retention the interval is now 1 s, and the log stays
 under 1.1 MB in the same repair.
 
+## Changes are five times slower than chunks
+
+A follower that has missed a load gets it as change batches, because its empty store covers every key. `TestSpeedOfARepair -missed-megabytes 1500` (blobs, files in memory, no traffic, all nodes on four cores)
+took 16.0 s, or 94 MB/s, and 3.3 s on an empty disk. Two more runs gave 94 and 90 MB/s.
+
+| Phase of a batch of 8 MiB | Median, ms | Runs in parallel |
+| --- | --- | --- |
+| Export | 28 | No: a batch starts where the previous one ends |
+| Download | 7 | Yes |
+| Apply | 72 | No. Over half is the reads of previous records, which aim at 50 ms and yield to requests. |
+
+| Option | Result |
+| --- | --- |
+| Read the previous records at full priority, as for the log | The apply took 25 to 61 ms instead of 89 to 111, and the export became the limit. Alternating with the present code, under about 30% steal time: 90, 71, 54 and 43 MB/s against 61, 49, 49 and 73. No gain is shown, so it was not kept. |
+| Export several batches at once, between predicted indexes | Not built. It needs the first option too. A batch that ends early wastes the later ones, and each must know the write results of its predecessor. |
+| Copy in full if that sends at most 1.1 times the missed bytes | Not built. It helps only a follower that has under a tenth of the partition, and not one that falls behind in the middle of a load. |
+
 ## Limits
 
 - An interruption repeats up to one window, 256 MiB by default, so the 1.1 bound needs at least 2.7 GB missed per interruption.

@@ -13,7 +13,7 @@ that `Replica`. The simulator cannot, because it has goroutines and timers; it r
 only their I/O, Raft and the peer handlers.
 
 `move/member` holds what a host with no peer network would repeat: gRPC, the exchange of status, truncation and free space. The
-node has its own, and does not use it. With it the example adds 898 lines to its plain store, and a test fails above 900.
+node has its own, and does not use it. With it the example added 898 lines to its plain store, and a test failed above 900. Commit 3a1f2c2 deleted that limit; the example now adds about 1,200 lines.
 
 `movetest` is itself tested with 16 defective hosts. Adding one random draw to its transfers let the host that accepts stale
 chunks pass: no stale chunk of the new sequence would otherwise have been accepted. The suite now also applies one directly.
@@ -63,6 +63,16 @@ acknowledged writes, and 8.9 million writes and 5.2 million rewritten keys omitt
 | Omitted writes are in the chunks | 9 |
 | One majority holds every earlier file | 104 |
 | A commit names the frozen attempt | 4 |
+
+## The example on three cores
+
+`TestClusterConforms -megabytes 300` moves incompressible 4 KiB values under eight writers. These three runs had all six nodes on three cores and one virtual disk,
+at a load average of about 90. They predate the check of each table read.
+
+| Move | MB/s | Cutover, ms | Lost writes |
+| --- | --- | --- | --- |
+| Undisturbed | 36, 37, 43 | 94, 92, 99 | 0 |
+| With a leader kill in each group | 25, 24, 22 | 120, 62, 119 | 0 |
 
 ## Reflection into Pebble stays
 

@@ -28,7 +28,7 @@ other, a whole group was restored, and served a partition that had moved away. T
 ## Replica IDs
 
 A replica ID is the node ID in the upper 32 bits and a random number in the lower. It is stored in the log, and
-is lost with it. A node without a log, or with one that [cannot be repaired](bug-damaged-log-discarded-whole.md), draws a new ID. Messages to the old ID
+is lost with it. A node without a log, or with one that [cannot be repaired](bugs/old-disks.md#damaged-log-discarded-whole), draws a new ID. Messages to the old ID
 are dropped, so the node cannot vote or acknowledge in its name. A discarded log is kept as `log.discarded`.
 
 ## Acknowledged states
@@ -112,7 +112,7 @@ Four checks continue afterwards, because a witness can be late or a little behin
 
 - `checkLostState` repeats every 200 ms.
 - A heartbeat whose commit index is past the log is proof of lost state. It is caught before `Step`.
-- A replica whose log is unproven supports no candidate below its vote floor; see [the proof of a disk](bug-old-disk-votes.md).
+- A replica whose log is unproven supports no candidate below its vote floor; see [the proof of a disk](bugs/old-disks.md#old-disk-votes).
 - A failed read of the log opens the replica again, which reads all of it.
 
 ## Rejoin
@@ -131,7 +131,7 @@ and is repaired from a peer. The damaged copy is deleted only once a peer is kno
 
 ## Limits
 
-- Witnesses alone missed an old disk whenever all of them were unavailable. [The proof of a disk](bug-old-disk-votes.md) closes that, and has its own limits.
+- Witnesses alone missed an old disk whenever all of them were unavailable. [The proof of a disk](bugs/old-disks.md#old-disk-votes) closes that, and has its own limits.
 - A rejoin needs both other members of a group of three. From the retirement to the promotion the group has two voters,
   and stops if either fails.
 - A replica that holds a promotion without knowing that it is committed still uses the old voters. If the only replica

@@ -485,7 +485,23 @@ second of the cutover on `slow`; the seconds after it were not measured.
 | 1 GB on `slow` | a6e5302 | 69, 48, 44 | **3.03**, 1.38, **4.06** | 1.77, 1.35, **4.99** | 0, 9, 14 |
 | 5 GB on `fast`, with four cores per node | a6e5302 | 265, 301, 305 | **3.56**, 1.43, **2.61** | **3.61**, 1.25, 1.82 | 13, 13, 18 |
 
-## Open: rare stalls at the edge of the limit
+## Rare stalls, judged by all evidence
 
-`TestRateYieldsToRareStalls` failed once in a whole run of the tests, with a ratio of 2.31 at 71 MB/s. Its model depends on the order of goroutines. In 120 more runs the ratio was 1.12 to 1.89, so the guard
-sometimes leaves the stalled share near 1%, where the p99 jumps. The test is unchanged, and the guard is not fixed. The longer `startWindowCount` is a suspect.
+`TestRateYieldsToRareStalls` failed once in about 120 runs. The suspect was the longer `startWindowCount`, which was wrong. Traces of the limits over many seeds showed three causes:
+
+- At 40 MB/s the stalls are 5 s apart. The limit recovered between them, each time from the raised value, and reached 140 MB/s. A stall now cancels the recovery while the share since the first reduction is above the target.
+- The end of a stall reached into a pause, and passed as another cause. That now needs 30% of the pause, and a pause with less is ignored if the stall began before it.
+- Three stalls after a reduction span little more than two intervals, which overstates their frequency. The reduction then seemed futile. That verdict must now hold without the last stall.
+
+| Guard | Seeds | Highest stalled shares in percent, where 1 breaks the limit |
+| --- | --- | --- |
+| Before | 150 | 3.27, 2.55, 1.10, 1.10, 1.09, 1.08 |
+| With the first two changes | 150 | 3.39, 3.19, 0.95 |
+| With all three, and attributed stalls reduced above 0.5% | 600 | 0.96, 0.90 |
+| With the [rules for noise](time-one-machine.md#noise) | 300 | 1.01, 0.99 |
+| And an attributed reduction to 35% | 600 | 1.95, 1.11, 1.10: one slow pause let the recovery accumulate again |
+| And one slow pause changes nothing | 400 | 0.98, 0.97; a model of noise lost just over a tenth |
+| And one slow pause only ends the attributed reductions | 300 | 1.03, 1.01 |
+| And those aim at 0.38%, down to 30% of the rate (kept) | 240 | 0.94, 0.92; the lowest mean rate was 38 MB/s |
+
+The margin is thin: the first reduction comes late, and the second after up to 8 s more.

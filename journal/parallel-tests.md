@@ -3,8 +3,8 @@
 ## The problem
 
 `.ci/run` took 1,792 s on 32 cores. It ran 51 packages one at a time, then the example, then the race detector. The reason for `-p 1` was two tests,
-which had [failed beside other packages](bug-slow-leader-tests-fail-under-steal-time.md). A third, the write gap of a cutover, has its limit only in a step of its own.
-A search for measured durations found no other tight limit on the real clock; the client's tests, which had some, [use a virtual clock](bug-client-tests-depend-on-load.md).
+which had [failed beside other packages](bugs/commands.md#slow-leader-tests-fail-under-steal-time). A third, the write gap of a cutover, has its limit only in a step of its own.
+A search for measured durations found no other tight limit on the real clock; the client's tests, which had some, [use a virtual clock](bugs/client.md#client-tests-depend-on-load).
 
 The scenarios mostly wait. With six clusters at once on four cores, all of them took 387 s and 976 s of CPU time: 0.45 cores for each cluster.
 Their limit of six clusters left most of 32 cores idle.

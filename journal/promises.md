@@ -4,9 +4,11 @@
 
 The fault tests were written with the system, so they can share its wrong assumptions. A second checker was written from the
 README, `docs/` and the two public `.proto` files, by a model that had not written the system. It is not in this repository, and
-imports only `api/bulkmoverpb` and `client`.
+imports only `api/bulkmoverpb`, `client` and `bulkload`.
 
-The [latest round](#the-round-with-follower-reads-and-ranges), up to `7c577d5`, found no violation, and did not measure latency.
+The [latest round](#the-round-with-backups-upgrades-and-rebuilds) passed on `2f8eaf2`. Its earlier runs found one wrong answer, which is fixed, and no lost write. It also explains findings 19 and 20.
+The [round with merges, spares and the balancer](#the-round-with-merges-spares-and-the-balancer), up to `3492abb`, found no wrong answer, and one write that exceeded the 2 s bound by 14 ms on an overloaded machine.
+The [round with follower reads and ranges](#the-round-with-follower-reads-and-ranges), up to `7c577d5`, found no violation, and did not measure latency.
 The [round after the library was separated](#the-round-after-the-library-was-separated), up to `0015b67`, found no wrong answer, but missed the limit on
 the p99 in five of six moves. The [round before that](#the-round-after-the-first-release), up to `94d3269`, found no wrong answer, and one promise that the code no longer
 matched. Its [repeat](#the-repeat-after-the-last-fixes), up to `fb33f3d`, found no violation. The sections before them describe
@@ -570,3 +572,169 @@ One more run followed the last change of code, at `3e6c50f`: 62 faults, three at
 
 The p99 (4), disk amplification (6), the bytes that a repair or a resumed move sends (5, 7, 8), backups (9) and bulk loads. Also TLS, real disks, several machines, large partitions, idle groups, a sustained overload,
 accepted restores, the finalization of an upgrade, the previous release's client, and fences or reads of several ranges in one call on a split partition.
+
+## The round with merges, spares and the balancer
+
+A model that wrote none of the product extended a separate checker, so its verdicts are model-labelled. The cluster and the values are those of the previous round. Two to four such clusters
+shared four cores, at a load average of up to 264. The previous round's checks were repeated, except conditional batches, with these additions:
+
+| Promise | Check |
+| --- | --- |
+| A split, a range's move or a merge changes no write (1, 3) | Up to four partitions are split, moved by range and merged throughout. Each of a partition's 120 atomic prefixes has its own history, in which the version never falls. |
+| A write that is repeated across a split or a merge applies at most once | The same histories. An acknowledged write ID is also sent again with another value, which must never appear. |
+| A stale route gives a refusal or a right answer | Direct reads, at any node, name the range that held the key up to a second earlier. 40% of all reads allow a follower. |
+| A range's snapshot is one version, and a superseded fence stays refused | Each is held for up to 2 s, while splits and merges continue. From seed 110 on, and in the power-loss run. |
+| A spare replaces a dead node without a command | `--replace-after 14s`. In about half of the cases the dead node returns, and must exit. |
+| The balancer's actions are ordinary moves, splits and merges | A window of 2 s. The load changes its partition every 20 s. |
+
+| Commit | Seed | Run | Faults | Completed moves | Splits | Merges | Replacements by spares | Requests | Acknowledged writes | Answered reads |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `510f0df` | 101 | Three faults at a time, without the additions | 100 | 75 | 0 | 0 | 0 | 390,783 | 131,383 | 115,747 |
+| `510f0df` | 102 | Two at a time | 27 | 43 | 37 | 33 | 1 | 83,107 | 27,469 | 24,289 |
+| `510f0df` | 103 | Three at a time | 67 | 43 | 44 | 38 | 1 | 123,675 | 34,732 | 37,979 |
+| `510f0df` | 104 | The balancer; one at a time | 24 | 16 | 10 | 2 | 0 | 101,758 | 38,264 | 35,607 |
+| `aaa5ba0` | 106 | Two at a time; every partition is split | 99 | 111 | 149 | 138 | 6 | 151,463 | 44,903 | 45,790 |
+| `aaa5ba0` | 107 | Three at a time | 102 | 90 | 77 | 70 | 5 | 134,294 | 36,670 | 38,885 |
+| `aaa5ba0` | 109 | The balancer; one at a time | 39 | 18 | 15 | 1 | 1 | 229,744 | 91,849 | 83,571 |
+| `2121cbe` | 110 | Two at a time | 45 | 84 | 80 | 73 | 4 | 105,638 | 33,861 | 32,912 |
+| `2121cbe` | 108 | Three at a time; each kill is a power loss | 60 | 2 | 21 | 16 | 0 | 138,874 | 14,643 | 14,777 |
+| `2121cbe` | 112 | One at a time | 31 | 153 | 137 | 128 | 1 | 245,729 | 75,355 | 77,991 |
+| `2ba3b3f` | 201 | Three at a time | 168 | 134 | 151 | 148 | 2 | 481,534 | 159,197 | 155,242 |
+| `2ba3b3f` | 202 | The balancer; one at a time; each kill is a power loss | 33 | 14 | 11 | 0 | 3 | 161,585 | 60,145 | 54,758 |
+| `3492abb` | 203 | Two at a time, for 50 s | 64 | 54 | 40 | 36 | 0 | 88,868 | 29,936 | 28,387 |
+| | | **Total** | **859** | **837** | **772** | **683** | **24** | **2,437,052** | **778,407** | **745,935** |
+
+**No answer was wrong, and no acknowledged write was lost.** The totals include 48 moves, 36 splits and 3 merges by the balancer, 2,638 scans of range snapshots,
+2,986 batches with a superseded fence, and about 51,900 direct reads that a follower served.
+The checker reported each of five errors that were planted in a prefix's history: a stale read, a lost write, an omitted record, a refused write that applied, and a swap reported as unmet.
+
+### Findings
+
+20. **One write took 2,014 ms, against the bound of 2 s,** after a leader's reboot (seed 112, load average 183). Its group had a new leader before the write began, and two merges were in progress there.
+    Another group changed its leader in the same second without a fault, which suggests a lack of CPU time. The cause was not found. The longest such write in the other runs with one fault at a time took 1,166 ms.
+
+### Errors of the checker
+
+- Seeds 101, 103 and 108 reported that a group did not recover. Two voters had rebooted while the third had an empty disk, so the group [waited for an operator](../docs/guarantees.md#empty-and-old-disks), as documented.
+  The reports of a late move and a late spare had the same cause. `group accept-restore` ended each wait, and the histories lost nothing. The checker now runs that command itself.
+- Seed 201 reported that no spare had replaced a dead node within 150 s. Another voter had rebooted meanwhile, so the group waited in the same way, until the dead node returned.
+  The checker's only `accept-restore` came while that voter was down again, and was refused.
+- In seed 101 `accept-restore` quarantined the copy of a cancelled move, as documented. The next move of that partition into the group therefore aborted, and the check for leftover stores failed.
+- Seed 102 counted 3,021 final refusals as violations. Those that it printed were direct requests for another range's key, which a node does not forward. Later runs accept only that case, and had no other.
+- Two earlier runs with power losses ended without a verdict, and are not counted. One lacked its data directories. The other cut the power of a node that was still starting.
+
+### Not checked
+
+The p99 (4), disk amplification (6), the bytes that a repair or a resumed move sends (5, 7, 8), backups (9), bulk loads and conditional batches. Also TLS, real disks, several machines, large partitions,
+overload, upgrades, zones, rebuilds of a group, drains, and the quality of the balancer's decisions. In a split partition, atomicity and order across prefixes are not checked, and an extra write shows only if a read sees its effect.
+
+## The round with backups, upgrades and rebuilds
+
+A model that wrote none of the product extended the previous round's checker, so its verdicts are model-labelled. That model later wrote the fix of finding 21.
+The cluster and the values are unchanged. One to three such clusters shared four cores, often with other tests. Every check of the previous round was repeated, with these additions:
+
+| Promise | Check |
+| --- | --- |
+| A backup has every earlier acknowledged write, and each batch whole (9) | Each backup is restored and scanned. All 12,000 keys enter the history as one read, during the command that finished the backup. They must match the backup's version, or one version of each atomic prefix if it has several ranges. |
+| A restore or a load creates exactly its records, or nothing (9) | A quarter of the commands get a timeout of up to 1.5 s, and are killed then. A partition that exists afterwards must be complete, with the backup's digest and version, or equal to the shuffled input of the load. |
+| Every listed backup keeps its files (9) | Four writers and their pruners share one directory, and `backup verify` must pass at the end. |
+| A snapshot and an export are one version of each range (1) | Each whole one enters the history as one read. A snapshot's read ends with `OpenSnapshot`, and its pages follow with delays. |
+| Conditional batches, and follower reads | All of up to four conditions held at the batch's version, or one did not. 40% of the reads allow a follower. |
+| An upgrade loses nothing | The cluster starts on `e38d108`. Nodes are upgraded, and some rolled back, among moves and faults. The finalization must fail while one is old. Splits and backups follow it. |
+| A rebuild of the control group loses nothing | Its three disks are erased among moves, backups and the data groups' faults. The rebuild must end and find every partition, and no client may get a final refusal. |
+
+### The final commit
+
+**Every check passed on the code of `2f8eaf2`,** built from `9212665`, which changes only documents. The six modes ran two at a time, with about two minutes of faults each. None was repeated.
+
+| Seed | Mode | Faults | Completed moves | Splits and merges | Restored backups | Rebuilds | Requests | Acknowledged writes | Answered reads |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 401 | Three faults at a time | 68 | 56 | 41 | 32 | 0 | 48,351 | 11,323 | 14,065 |
+| 402 | Two at a time; each kill is a power loss | 32 | 53 | 75 | 21 | 2 | 90,297 | 21,949 | 26,661 |
+| 403 | The balancer; one at a time | 18 | 21 | 10 | 64 | 0 | 25,505 | 7,799 | 8,800 |
+| 404 | An upgrade from `e38d108`; two at a time | 66 | 71 | 14 | 14 | 0 | 70,586 | 19,092 | 21,579 |
+| 405 | Rebuilds of the control group; two at a time | 47 | 45 | 58 | 15 | 5 | 64,763 | 17,128 | 19,814 |
+| 406 | Ranges and spares; one at a time | 18 | 88 | 182 | 46 | 0 | 74,334 | 19,631 | 23,298 |
+| | **Total** | **249** | **334** | **380** | **192** | **7** | **373,836** | **96,922** | **114,217** |
+
+They include 30 kinds of fault, 57 loads, 991 whole snapshots, 5 replacements by spares, 31 actions of the balancer, and about 19,700 direct reads that a follower served.
+The longest write within the conditions of the 2 s bound took 1,188 ms. Two documented waits needed `accept-restore`. All 23 errors that were planted in copies of seed 401's histories were reported.
+
+### Earlier runs
+
+| Commit | Seeds | Runs | Faults | Completed moves | Splits and merges | Restored backups | Rebuilds | Requests | Acknowledged writes | Answered reads | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `41fd96b` | 301, 311 to 313, 321 to 323 | Two or three faults at a time | 421 | 373 | 415 | 198 | 25 | 737,297 | 205,812 | 230,818 | Clean |
+| `41fd96b` | 341, 342 | Each kill is a power loss | 53 | 76 | 82 | 36 | 9 | 132,474 | 34,024 | 40,094 | Finding 21 |
+| `e38d108` to `41fd96b` | 302, 331, 332 | Upgrades | 153 | 173 | 54 | 39 | 2 | 298,054 | 86,114 | 89,538 | Clean |
+| `906e15a`, `2ac74eb` | 351 to 357 | One at a time; six of the runs three at once | 176 | 847 | 1,454 | 64 | 0 | 739,992 | 187,775 | 240,466 | Finding 22; an error of the checker |
+| `dc32d37` | 361 to 366 | All six modes | 227 | 351 | 374 | 257 | 10 | 585,489 | 158,075 | 173,075 | Errors of the checker |
+| `cadb478` | 361, 362, 371 to 376 | All six modes | 369 | 450 | 446 | 286 | 14 | 625,663 | 161,971 | 188,818 | Clean |
+| | | **Total** | **1,399** | **2,270** | **2,825** | **880** | **60** | **3,118,969** | **833,771** | **962,809** | |
+
+They include 34 kinds of fault, 401 incremental backups, 614 killed commands, 252 loads, 4,599 whole snapshots, 24,113 conditional batches, 5 finalizations, 27 replacements by spares, and about 139,000 direct reads that a follower served.
+
+**The checker can fail.** It reported each of twelve errors that were planted in a split and in an unsplit partition's history. The seven new ones are a backup or a snapshot that omits a write or splits a batch, an export that splits one,
+a stale follower read, and an ignored condition. It also reported a load without one record, deleted backup files, and a partition that a rebuild lacks.
+No faulty build was tried, and nothing was planted for the checks of an early finalization, or of a restored partition's digest and version.
+
+### A move of 20 GB
+
+Two runs on `906e15a` moved 20 million records, of 20.24 GB, which take 2.33 GB on disk. Nodes had the defaults and 2 GiB of memory, and shared four cores and one ext4 disk. Eight clients wrote throughout, and checked each read.
+Four source leaders and three destination leaders were killed. One follower was down from 26 to 80% of the copy, and was killed again while it caught up.
+
+| | Without a rate limit | At 200 MB/s |
+| --- | --- | --- |
+| The move; its cutover | 71 s; 21 ms | 123 s; 17 ms |
+| Checked writes, and as many reads | 39,753 | 106,449 |
+| The follower caught up by | Its peers' staged files | A repair, which resumed after the kill |
+| It received, for the move and afterwards | 420 and 1,955 MB | 708 and 1,837 MB |
+| The other destination replicas received | 2,419 and 2,592 MB | 2,476 and 2,568 MB |
+| Largest fall of the reported progress | 0 | 247 MB, logical |
+| Peaks of any node's log, staging and resident memory | 25, 1,911 and 594 MB | 66, 674 and 915 MB |
+
+Every read was right. In both runs, all three replicas' rescans had the digest that the checker computed from its own record. The data compresses ninefold, so the rates say nothing about other data.
+
+### The reproductions of earlier bugs
+
+A separate set of 155 programs reproduces fixed bugs. One whole run on `41fd96b`, three at a time beside the checker on four cores, passed 147.
+
+| Cases | Result | Explanation |
+| --- | --- | --- |
+| Two of a write to the first release | Set-up error | By design: the client refuses that release. |
+| A large write beside small ones; a plan beside a saturated group | Failed | Each passed alone. Both depend on rates that the shared cores did not deliver. |
+| A repair under hot long keys; a plan during an outage | Set-up error | Their loads stayed below the required rates. Each passed alone. |
+| Disk use under overwrites | Set-up error, twice | The same cause. It passed on idle cores, with 648 MB against its limit of 676. |
+| A step of the clock | Timeout without output | It compiles a modified Go library first. It then failed once beside two clusters, where it saw no pause in 25 s, and passed twice with the step and twice without. Pauses can be 16 times rarer when requests are slow. |
+
+### Findings
+
+21. **A control group with lost disks told 59 calls that their partitions do not exist,** after every data node had rebooted before the rebuild (seed 341). [Fixed](bugs/control.md#empty-records-deny-after-outage) in `906e15a`. No write was lost.
+22. **Writes exceed 2 s when the nodes lack CPU time, which probably explains finding 20.** With one cluster on four cores, the longest of a run with 37 faults took 368 ms. With three clusters, three of six runs broke the bound, for two reasons:
+    - A killed process needed up to 1.9 s to exit, and kept its sockets open meanwhile, so its clients waited as for a silent node. One such write took 2.24 s, in a run without large values.
+    - A value of 16 MiB took seconds to replicate. The writes behind it took up to 2.8 s without any fault, and 5.3 s beside two.
+
+    The logs of seed 112 fit both: its killed node restarted 0.7 s late, and another group stalled for about 1.3 s. That group kept its leader and its term, contrary to finding 20. That run recorded neither exits nor sizes, so the cause is inferred.
+23. **The slow moves of finding 19 shared pacing's minimum rate with the checker's own scans.** That minimum, 2 MiB/s, is for all bulk work of a node. With `--fixed-bulk-rate 2MiB/s` and no fault, single moves of 6 MB took 5 to 12 s, with their pauses and manual cutovers.
+    Beside the checker's scrub every 4 s and verification every second, one took 29 s. With four partitions, moves took up to 35 s and reported as little as 166 KB/s. The guess about blocks of 16 MiB is not needed, and was not tested.
+24. **A command that spans a rebuild can end with a misleading error.** A split, merge, move or restore says that its `sequence_number` "was not returned by GetSequenceNumber". A backup said that its partition was dropped and created again, because
+    the rebuild changed the `creation_id`; `41f6d3c` keeps that ID.
+
+### Errors of the checker
+
+The previous round had adapted the checker without a review. Two adaptations were too wide, and were narrowed before any run:
+
+- It ran `accept-restore` for any group that waited, which would have hidden a needless wait. That is now a violation, unless a reboot met a fault that had taken a disk or a node from that group.
+- It accepted any abort that named a restore. That now needs an earlier `accept-restore`.
+
+Its exemption of direct requests was right: in the run without faults, every such refusal was for another range's key. Three errors showed in this round:
+
+- Seed 355 reported a version that fell, and four consequences. The Go client skips a range's empty page, so the response had the next range's version. Keys before a page's first record are now a read without a version.
+- Seed 363 reported a restored partition with twice its backup's version. The balancer had split it.
+- Seeds 361 and 362 reported a late spare, a late recovery and a needless wait. In each, a voter had rebooted beside a dead or empty one, which is a documented wait, and the checker's `accept-restore` came up to 2.5 minutes late.
+  Its polls of the status probably timed out. They now get 3 s, and **the timeouts for a spare and a recovery now start again at each `accept-restore`.** Both seeds then passed, but a seed does not fix the timing.
+
+### Not checked
+
+The p99 (4), disk amplification (6), S3, TLS, several machines, overload, zones, drains, the rebuild of a data group, the previous release's client, and the quality of the balancer's decisions.
+In a split partition, the order across prefixes is not checked, and an extra write shows only if a read sees its effect.

@@ -70,7 +70,7 @@ An independent review found these by reading, and then arranged each case.
 | The procedure for a lost group drops each unavailable partition, which deleted its intact ranges in other groups. No command could export those. | That drop needs a confirmation, and `export --except-group` saves them. Creating the lost range again in place would avoid the copy, but the directory takes such an entry for a split. |
 | After a change of the prefix, the lowest range refused a repeated batch that an upper range had applied | The bounds of the first mutation are checked before the prefixes |
 | A delayed `SetAtomicPrefix` applied to a later partition of that name | It is ordered after the owning operation |
-| Sibling ranges count their write positions separately. A write whose first attempt is lost keeps the position of a busier sibling, and cannot be repeated. | Open. Its outcome is reported as unknown. The Go client meets this only while it does not know the split. Bounds in each write's response would tell it. |
+| Sibling ranges count their write positions separately. A write whose first attempt is lost keeps the position of a busier sibling, and cannot be repeated. | Fixed. A response names the bounds of the range whose position it carries, and the client uses a position only for keys within them. |
 | A partition of the third release can have a range's name, by design or with a chance of 2^-32 for a name of that shape | Open. It is not listed, cannot be dropped, and is quarantined once the partition that it names exists. |
 
 Random sequences against real nodes found nothing else in 300 s. They mixed splits at keys of zero and 0xff bytes with cancelled, kept and reversed moves, killed leaders and groups, emptied followers,

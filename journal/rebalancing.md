@@ -58,7 +58,8 @@ Six reproductions showed plans that were right for their inputs, and wrong for t
 
 ## Not built
 
-- **An automatic balancer.** Load moves within seconds and a large move takes hours, so an operator reviews the plan.
+The automatic balancer came later; see [balancer.md](balancer.md).
+
 - **One cost that combines reads, writes and bytes.** Its weights would depend on the hardware. `--by` selects one measured quantity.
 - **Swaps, or an exact solver.** The greedy plan is within 10% of the bound, which is near the noise of a 10 s window.
 - **Planning in the control group.** The command plans from two existing read calls, and a plan is a file. Its random ID makes each

@@ -90,7 +90,7 @@ An export now ends before its first damaged block instead of failing. Without th
 damaged blocks in the same table could each export none of it.
 
 A table of an upper level can span gigabytes. Above 1 GiB the range was first removed and left to the repair, which
-[lost data](bug-wide-restore-deletes-first.md). It is now replaced in pieces.
+[lost data](bugs/damage.md#wide-restore-deletes-first). It is now replaced in pieces.
 
 ## What Pebble required
 

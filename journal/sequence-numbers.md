@@ -1,6 +1,6 @@
 # Sequence numbers are reserved, not derived from the term
 
-**Problem.** An admin request's [sequence number](bug-delayed-admin-commands.md) was `term << 32` plus a counter. A later change made a start without
+**Problem.** An admin request's [sequence number](bugs/control.md#delayed-admin-commands) was `term << 32` plus a counter. A later change made a start without
 a leader raise the term to the Unix time in milliseconds, about 2^41. The shift then overflowed, and wrapped every 49.7 days. After a wrap, each leader
 continued from the highest stored number, and issued its predecessor's unstored numbers again. A model-run test with two reboots on either side of a wrap
 let a delayed drop delete the partition that was created after it.

@@ -16,7 +16,7 @@ with its size, and the part's cutover must still compare an exact digest. [range
 The catalog has the bounds and the atomic prefix in the store's record, and not in the partition's. A commit, its reversal and a quarantine each build a new
 record of the partition, and would have had to carry them.
 
-A merge is not precluded: it would remove the neighbor's keys from the coverage, and receive them as chunks.
+[merge.md](merge.md) has the reverse operation.
 
 ## Who creates the upper store
 
@@ -32,7 +32,7 @@ The first version opened an empty upper store while it waited for the clone. A n
 `Checkpoint` copies 0 bytes of the old one, and returns no error. An idle store that was split after a restart would have lost its upper keys on that replica. The clone now follows a flush of the state, and
 `TestCloneOfAReopenedStoreHasItsRecords` covers that.
 
-An excise cannot end at the last key of a table ([bug-excise-drops-records.md](bug-excise-drops-records.md)). For such a key, the upper store excises a few more keys and ingests them again.
+An excise cannot end at the last key of a table ([excise-drops-records](bugs/damage.md#excise-drops-records)). For such a key, the upper store excises a few more keys and ingests them again.
 
 ## The digest
 
@@ -60,9 +60,23 @@ One machine with four cores for the cluster, shared with other work.
 | 4,000 tables | 61 ms | 126 ms |
 | 64,000 tables | 1.3 s, and 1.6 s in a profiled run | 2.4 s, and 2.7 s |
 
-**The goal was 2 s at any size, and it is missed above about 50,000 tables.** That is 1.6 TB of a move's 32 MiB chunks, or 0.8 TB of compacted tables. Of the 38 µs for each table, 14 are the
-hard link, 16 the open of the clone, and 5 the excise. Only the leader's time delays clients, and it knows of a split before it proposes it. It could link the tables beforehand, which was not built.
-A checkpoint of the upper keys alone would halve the time of an even split, but the clone would no longer be an exact copy of its parent.
+That first version missed the goal of 2 s above about 50,000 tables. In a later profile at 64,000, the links took 1.12 s, Pebble's consistency check 0.34, directory listings 0.35, the cache's eviction 0.26, and our
+list of tables 0.23.
+
+| Option | Result |
+| --- | --- |
+| **Link the tables before the command** | Chosen. The leader asks each replica to prepare, and proposes the split when they have. The links are volatile; a replica without them links during the pause. |
+| **Open a new clone without the checks for damage, and evict the cache afterwards** | Chosen. The clone has just been made from an open store. These changes were timed only together with the first. |
+| A checkpoint of the upper keys alone | Not built. It would halve the time of an even split, but the clone would no longer be an exact copy of its parent. |
+| Open the clone beforehand | Not built. It would have to follow its parent's flushes and compactions. |
+
+| 64,000 tables, three alternating runs, ms | The lower store serves after | The upper one after | Preparation, outside the pause |
+| --- | --- | --- | --- |
+| Before | 2,034, 2,367, 2,117 | 3,139, 3,567, 3,206 | |
+| After | 484, 414, 468 | 966, 1,003, 952 | 1,655, 1,456, 1,766 |
+| After, one profiled run | 559 | 1,234 | 1,629 |
+
+**The pause still grows with the tables,** by about 15 µs for each, in Pebble's manifest, open and excise. By extrapolation it reaches 2 s at 130,000 tables, which is 2 to 4 TB. The preparation and the pause together take 2.5 s at 64,000.
 
 Nine nodes in memory held 800 MB of 200-byte records, under 3,000 reads and 750 writes a second. In one run, `partition split --by size --to 2` took 3.1 s. The leader applied the split in 6 ms.
 The parts had 398 and 402 MB. The scans took 2.5 and 2.7 s, and the cutover waited for them. No request failed, and the history was linearizable.
@@ -76,8 +90,8 @@ The simulator splits ranges under all of its faults, and crashes nodes after the
 
 - **Three seeds broke the transfer invariant.** The mover of an aborted move outlived it, and sent a change batch from after a later split, which lacked the removed keys. That move could not commit, but a backup's chain
   could have passed a split in the same way. A session that is no repair now treats a split like the floor of the change index.
-- **Seed 627 exceeds the simulator's bound on the log, and is not fixed.** Six ranges were moving into a group whose leader applied slowly, and the source had changed its leader 398 times. The log held 814 ingests and 553 repeated
-  `BeginIncoming` commands, many from stale movers, and no command of a split. The log's cap does not refuse catalog commands.
+- **Seed 627 exceeded the simulator's bound on the log.** Six ranges were moving into a group whose leader applied slowly, and the source had changed its leader 398 times. The log held 814 ingests and 553 repeated
+  `BeginIncoming` commands, many from stale movers, and no command of a split. The log's cap [now refuses both](move-overhead.md#two-bounds-that-did-not-hold).
 
 | Rule removed | Failing seeds of 100 | Also fails |
 | --- | --- | --- |
@@ -181,3 +195,35 @@ each run measures the capacity again, so the offered loads differ, and the gener
 
 The bound shortened the move in each pair, and in two of them the hot partition was served less meanwhile. **No run reached the target of 80 MB/s,** and `export` is still the most frequent limit.
 The sources had up to 360 runnable goroutines, behind which a scan probably waits after each step of its pacer; that was not measured. Nor was a real move off a source that is not overloaded.
+
+## 200 splits, moves and merges on real processes
+
+`fault-test --range-operations 200 --concurrent-faults 2` ran 12 nodes with files in memory, two runs at a time on four cores. Every run below had a linearizable history, equal replicas, and an export equal to its model.
+
+| Seed | Splits, moves, merges | Kills, pauses, power losses | Stores at the start and end, MB | Their records, MB | Stores over records | Writes with an unknown outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 57, 90, 55 | 149, 69, 89 | 628, 590 | Not measured | | 362 |
+| 2, first run | 201 together | Not printed | 511, 576 | 570 at the end | 1.01 at the end | Not printed |
+| 2 | 55, 95, 51 | 156, 75, 81 | 512, 578 | 498, 573 | 1.03, 1.01 | 362 |
+| 3 | 58, 90, 53 | 156, 70, 84 | 516, 622 | 499, 583 | 1.03, 1.07 | 433 |
+
+**The first run of seed 2 missed the check as it was then written,** which allowed 1.1 times the stores' first size. The workload fills more columns of each row over time, so the records themselves grow by 15 to 17%.
+Seed 1 passed that check only because its first size was 22% above the other seeds'. The check now allows 1.1 times the size of the records, and the last two rows used it.
+The end size is the first measurement within that limit. The unknown outcomes were not divided by cause.
+
+The load now gives each row the content of eight writes, which is the workload's steady state, and the check also applies the first size again. With up to 40% steal time on four cores:
+
+| Seed | Result |
+| --- | --- |
+| 3 | 58 splits, 90 moves and 53 merges, under 162 kills, 80 pauses and 89 power losses, without a violation. The records had 497.7 MB at the start and 498.3 at the end. The stores had 674 MB, with the load's garbage, and then 505. |
+| 2 | Stopped after 5 operations: the emulation of a power loss did not copy two nodes' files within its 10 s. |
+| 4 | Stopped before the first operation: the load exceeded its 120 s. It took about 100 s in the other two runs, because the test's log has a cap of 1 MiB. |
+
+Two earlier runs had 99,000 such rows, and their loads timed out too.
+
+An earlier attempt found one more defect, which is fixed: a follower that relayed a write to a merged range returned the final `NOT_FOUND` of the directory. The client now forgets that range, and retries.
+
+## Merges and a missed split, by hand
+
+One run on 12 nodes used a partition of 610 MB, beside another cluster on the same four cores. Merging an upper range of 610 MB took 17.5 s. Moving and merging one of 302 MB took 24 s, and merging 485 MB took 2.3 s.
+No request of a concurrent client failed, and the slowest took 202 ms. A follower that had missed a split of 307 MB received 2 MB in all, for the changes and another partition of 2 MB.

@@ -117,10 +117,10 @@ This section is by the model that made the changes.
 | `TestSlowExporterLosesItsChunks` | Restored: the slow exporter gets no new chunk. |
 | `checkRelease` | It already required every replica again. |
 | `admitWrite` | Unchanged. Both of its refusals model limits that a node has. |
-| A window of 8 chunks | Tried. A move then kept 0.58 of its rate beside a slow follower, where `TestMoveKeepsItsRateAroundOneSlowFollower` requires 0.75. It stays 16, but [only 8 may be uncommitted](bug-leader-change-repeats-sixteen-chunks.md). |
-| Amplification of 1.5 under writes | Eight real moves of 2 or 3 GB had 1.03 to 1.24. A store of 16 MB with a change batch after each of 40 chunks had 2.6 to 2.9, and up to 7 without deferred compactions: see [the fix](bug-compactions-amplify-small-move.md). |
+| A window of 8 chunks | Tried. A move then kept 0.58 of its rate beside a slow follower, where `TestMoveKeepsItsRateAroundOneSlowFollower` requires 0.75. It stays 16, but [only 8 may be uncommitted](bugs/moves.md#leader-change-repeats-sixteen-chunks). |
+| Amplification of 1.5 under writes | Eight real moves of 2 or 3 GB had 1.03 to 1.24. A store of 16 MB with a change batch after each of 40 chunks had 2.6 to 2.9, and up to 7 without deferred compactions: see [the fix](bugs/disk-space.md#compactions-amplify-small-move). |
 
-[The limit on slow requests](bug-move-exceeds-latency-limit.md) changed three model tests, and no limit on latency:
+[The limit on slow requests](bugs/moves.md#move-exceeds-latency-limit) changed three model tests, and no limit on latency:
 
 - `TestRateApproachesTheDisksCapacityWithinTheLatencyLimit` requires 70% of the capacity instead of 84%. It measures 73 to 86%, with the slow start.
 - With rare stalls from another cause, `TestLatencyFromAnotherCauseCostsAtMostATenthOfTheRate` skips the first 90 s, in which one seed kept 69% of its rate.
@@ -295,7 +295,7 @@ This is a model-labelled review, by a model that wrote none of them.
 | `TestCapacityIsMeasuredOnlyFromAStandingQueue`, deleted | Replaced by the tests in capacity_test.go. One fails without the comparison with the recent peak. |
 | `TestFollowerPausesByTheLeadersClockUntilThatIsSilent`, `TestLowGroupLimitShortensTheWrites` | As strict. Their hints keep the devices' limits above the leader's. |
 | The tests of outrun moves | As strict for the new promise: a report within 2 minutes, no freeze, and a commit without a restart. An overflow of the change index must still abort. |
-| The three tests with two low disks instead of one | Weaker: nothing checked that one low disk is not filled, and [it was](bug-source-repairs-restart-paused-move.md). `TestReplicaWithALowDiskTakesNoFurtherChunks` now does. |
+| The three tests with two low disks instead of one | Weaker: nothing checked that one low disk is not filled, and [it was](bugs/repair.md#source-repairs-restart-paused-move). `TestReplicaWithALowDiskTakesNoFurtherChunks` now does. |
 | The tests of forwarding, of `readlimit`, of the change workers and of the load's division | As strict, or stricter. |
 | `TestQueueProperties` | As strict for the new rule. It no longer promises that no move waits beside a free slot: with one slot per group, a paused move can keep an idle group reserved. |
 | `TestOnlyRecordedVotersCanRebuildGroup` | Weaker: it passed without the comparison of the voters, because every group now waits for a command. It now requires that the other group cannot be given that permission, and again that the voters' group is accepted. |
@@ -394,3 +394,135 @@ The simulator's model of the control group had the same ID, and now uses the spl
 
 `TestMissingAndCorruptStagedFilesAreFetchedAgain` no longer uses `--direct-moves`. Its follower is cut off from its leader instead of from both peers, so it still learns of no command, and
 receives forwarded files. The damage, assertions and timeouts are unchanged. It passed in ten runs of ten.
+
+## A status with a late group
+
+`TestFinalizationNamesTheMembersThatBlockIt` once counted four blockers instead of two, under the race detector on a loaded machine. That is the count when one data group is reported without a leader,
+as a status does after 600 ms without its answer. The cause is inferred: 360 runs on two contended cores did not reproduce it. The test now takes the first status in which every group has answered, and checks the same values.
+
+## A recovery under old records aborts its moves
+
+`TestActivationIsRefusedAfterRestoredGroupsHavePreparedTheMoveAgain` needs a move that continues after a recovery under old records. At cluster version 5 that
+recovery now [aborts it](control-rebuild.md#what-the-simulation-found), so the test runs unchanged at version 4, and a new one requires the abort at version 5.
+`TestGroupWithoutItsVolumesWaitsForThem` expected `group rebuild 0` to be refused as unsupported. It is now refused because a healthy control group needs no rebuild.
+
+## A creation without a group
+
+`TestUsageErrorsExitWithTwo` required that `partition create users` is a usage error. That command now chooses a group, so the case gives `--group` an invalid value instead.
+`move start users` still covers a missing flag.
+
+## The share of a scan on a saturated core
+
+A scan's yields may now take [half of its time](hot-sources.md#a-low-priority-in-go) instead of a quarter, because they also let requests run. `TestScanKeepsMostOfItsTimeOnASaturatedCore` became
+`TestScanKeepsHalfOfItsTimeOnASaturatedCore`, with a range of the same width around the new share.
+
+## Write positions of sibling ranges, and merges
+
+`TestKnownIssueWriteWithThePositionOfAnotherRangeCannotBeRepeated` is replaced by `client.TestLostAttemptHasNoPositionOfAnotherRange` and `TestWritePositionNamesItsRange`, because the issue is fixed.
+The `requireContent` helper accepts an empty result table at a later position, which is what a [merge](merge.md) leaves. `fault-test` now merges ranges too, and fails without a merge.
+
+## Small first chunks, and the timer of a blocked move
+
+The simulator's large record stands for many real ones, so it cannot be cut to a [first chunk](move-overhead.md) of 2 MiB. Its exporter now keeps such a record together with its small neighbor, whatever the limit.
+Otherwise the neighbor became a chunk, and the tests that count exports failed; none of their limits changed. Shapes with smaller records do get the small chunks.
+
+`TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover` no longer pins the source's leader. `TestOppositeMovesFillTheDisks` requires 90% instead of 85%, and balanced links.
+
+## Review of the changes for spares and the control group's rebuild
+
+A model that wrote none of them read each change. The verdicts are model-labelled.
+
+| Change | Verdict |
+| --- | --- |
+| `TestActivationIsRefusedAfterRestoredGroupsHavePreparedTheMoveAgain` | As strict. Its steps and checks are unchanged at version 4. Version 5 cannot reach that state, which a new test requires. |
+| `TestGroupWithoutItsVolumesWaitsForThem` | As strict. The command must still fail, with its new reason. |
+| The oracle's exemption of a discard after an unnoticed rollback | Too wide: it excused every discard by the control group in a group that had ever been rolled back. It is removed, and the fault is [fixed](control-rebuild.md#what-the-simulation-found). |
+| Its exemptions of a forgotten drop or creation, and of an untraced split | Acceptable. Both apply only to the new runs with rebuilds, and follow the checks for two owners and deleted copies. The first needs a lineage without any write. |
+| `access_test.go` and `init_test.go` in `deploymenttest` | Stricter. They add a method and a replacement, and keep every check. |
+| `--replace-after 10s` in `fault-test` | As strict. No spare exists outside the new fault, and a wrongly removed node exits, which fails the run. |
+| Its fault of spares, which pauses the other faults | No check is weaker, but no replacement meets a network or disk fault there. Only kills, a wiped spare and clean reboots disturb it. |
+| `TestFinalizationNamesTheMembersThatBlockIt` | As strict. It waits for a status in which each group has answered, not for the expected values, and checks those once. |
+| `TestRateYieldsToRareStalls` | Unchanged, so its rare failure remains. The seeded test beside it has the same limits. |
+
+## A rebuild that waits while its leader changes
+
+On a loaded machine the control leader handed over during the 20 s for which `group rebuild 0` waits, and the command correctly reported that the rebuild continues without it. The two tests that
+expect it to name the missing groups, one of which is `TestRebuildContinuesOnceAWaitingGroupIsAccepted`, now repeat it after that answer alone. They require the same message.
+
+## Writes under a low limit
+
+A block is now sized by 1.3 times the guard's limit, so a limit of 24 MiB/s gives writes of 32 KiB instead of 64. `TestLowGroupLimitShortensTheWrites` still expects an exact count: 21 instead of 11.
+
+## Review of the changes for merges, first chunks, the heap and the fault test's rebuilds
+
+A model that wrote none of them read each change from `29316d1` to `41fd96b`. The verdicts are model-labelled. No rule was removed to see a test fail.
+
+| Change | Verdict |
+| --- | --- |
+| `partition`'s `requireContent` accepts an empty result table | Weaker, restored. It accepted any checksums and any split position in that table. It now requires three equal positions and no checksum. |
+| The two tests that replace the expected failure about write positions | Stricter. The write must succeed, and both responses must name their range. |
+| The IDs of atomic prefixes, the creation without a group, the writes under a low limit | As strict. Each changes an input or an exact count. |
+| `TestScanKeepsHalfOfItsTimeOnASaturatedCore` | As strict for the new share. Its range is still 0.08 wide. |
+| The simulator's exporter ignores a limit below one large and one small record | Looser by design. Shapes with large records, such as 2 TB, do not exercise small first chunks. |
+| `TestMissingAndCorruptStagedFilesAreFetchedAgain`, `TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover`, `TestOppositeMovesFillTheDisks` | Stricter. They use forwarding, allow a change of leader, and require 90% and balanced links. |
+| The two tests that repeat a waiting rebuild | As strict. Only the answer that the rebuild continues is repeated, and any other must name the same groups. |
+| The test of early garbage collections starts at 20 MB/s of allocation instead of 1 | As strict for the new rule. At 1 MB/s the headroom is 15 MB, where the runtime decides, and the test has that case. |
+| `TestAppliedFileIsKeptOnlyUntilEveryPeerHasAppliedIt`, `TestRandomFaults` | Stricter. The file must outlast a further command, and one more event must occur. |
+| `fault-test --range-operations` limits the stores to 1.1 times their records, not their first size | Sound, and not comparable. It permits the 15 to 17% of added records, and no longer permits the garbage of the load. |
+| `fault-test` accepts that a rebuild forgets a move | Looser by design, and was not recorded. Only a move from before a rebuild qualifies, and its partition must then be in the source group. It must have shown no copied byte, but only during the current wait. |
+| `fault-test` has 16 hot readers instead of 6 during the balancer's turns | A change of workload that was not recorded. It makes the balancer act at any placement, and no check changed. |
+
+## A compaction with one output table
+
+`TestCompactionThatCannotCreateATableIsUndone` in the example blocks a compaction's second output table. It failed once in CI, because there was no second table. Badger counts only the blocks that it has
+compressed, and queues six for each core, so on 32 cores all 100 blocks could wait and become one table. With `GOMAXPROCS=1` on 32 cores it failed 10 times of 10. The test now adds six records for each core. Its checks are unchanged.
+
+## Three changes before the third release that were not recorded
+
+A model-labelled audit of e38d108 found these. Each made a test weaker, and none has been restored.
+
+| Test | Change |
+| --- | --- |
+| `TestTwoNodesRecoverFromPowerLossOfWholeGroup` | It runs `group accept-restore`, under its old name. Two nodes of three used to recover from a power loss by themselves; since [a disk counts as old until it is proven current](old-disks.md), they need the third node or that command. |
+| `TestMovesAreASmallSeparateAddition` | Commit 3a1f2c2 deleted its limit of 900 lines for the example's package `moves`, which now has about 1,200. |
+| `TestSlowerLeaderHandsOver` and the test of a leader with slow syncs | They run alone, and hide steal time from the node with the fault `hide_steal_time`. So they no longer show how a handover behaves on a host with steal time. |
+
+## Fair shares, and the disk use of a range run
+
+| Test | Change |
+| --- | --- |
+| `TestKnownIssueGradualOverloadDelaysTheNeighbor` | The bug is fixed. It is the case `gets` of `TestGradualOverloadDoesNotDelayTheNeighbor`, which also requires half of the node for the hot partition. |
+| `TestLeaderKeepsFewerReadsTheMoreItWrites` | A write now counts twice as much, so the case that expects 80 to 85% has half of its former write usage. |
+| `fault-test --range-operations` | Stricter. The load gives each row the content of eight writes, so the record count stays constant. Such rows are half as large again, so there are 66,000 instead of 99,000. The stores may have 1.1 times the lower of their first size and their records' size; only the latter counted before. The writes and faults are unchanged. |
+
+## Commands that now refuse a mistake
+
+| Test | Change |
+| --- | --- |
+| The scenario that repeats `partition merge` | The repetition must fail, and succeed with `--if-exists`. It used to succeed without the flag, as did a typo. |
+| `TestLoadKeepsTheLastRecordOfEachKey` | A CSV file with only a header no longer creates a partition. `TestRefusedLoadCreatesNothing` requires the refusal. |
+| `TestBackupOfAllPartitionsRestoresIntoAnotherCluster` | The error for an unknown name must list the partitions that have a backup. |
+| `TestImportRejectsOversizedInput` | Its endless line now fills the buffer with zeros. It left the buffer as it was, which repeats earlier lines in a reader that reuses one. The checks are unchanged. |
+
+## Review of the changes from `41fd96b` to `2f8eaf2`
+
+A model that wrote none of them read every change that removes a line from a test. The verdicts are model-labelled. No rule was removed to see a test fail.
+
+| Change | Verdict |
+| --- | --- |
+| The example's undone compaction, the endless line of `import`, the new signatures of the readers and of `readPage` | As strict. |
+| The refused merge, load and restore | Stricter. Each requires a refusal or a more exact message. |
+| `TestGradualOverloadDoesNotDelayTheNeighbor`, `TestLeaderKeepsFewerReadsTheMoreItWrites` | Stricter, and as strict for the new weight. |
+| `fault-test --range-operations` | Stricter. Both bases of the limit apply, to about the same number of bytes. |
+| `TestNewGroupsAreFilledWithoutOvershoot` | As strict. Its steps moved into a helper, which it calls without a settling time. |
+| `TestEachServiceChecksTheCertificate` | Stricter. It compares the names of the services, not their number. |
+| The measurement of backups waits 10 s before each baseline | Stricter. A lower baseline raises the reported ratio. |
+| The simulation of `replacement` permits the immediate removal of a spare that has joined another group | Looser by design, and was not recorded. It covers only a member without a replica, and a new check requires that removal. Such a spare now counts as down since it joined, not for an hour, which is stricter for every other action. |
+
+## A follower whose link also delayed its heartbeats
+
+`TestNodeIsReadyWhileOnlyAnIncomingPartitionLags` needs a follower that keeps up with the log, but not with the files. At 100 KB/s its link's queue was 1.1 to 1.3 s, above the election timeout, so the follower mostly knew no leader
+and was correctly not ready. The test then waited for a rare moment of readiness. In 4 of 8 runs none came within 40 s, and one CI run failed after the copy had finished first.
+
+The link and the partition are now both ten times as large, so the copy still takes a minute. The checks are unchanged. It passed 12 runs of 12 with the same timeout of 40 s.
+A model that did not write the change found it as strict. As before, its last check accepts any reason for not being ready.

@@ -93,7 +93,7 @@ A chunk that only waits to be applied holds no memory, and no longer counts towa
 ## Change workers
 
 Their count doubled after each 2 s in which they were busy, so a catch-up of a few seconds ran on one worker that paused for half of the time. A prototype with four had cut such a catch-up from 4.9 to 1.6 s.
-Sixteen had [made 43% of the requests slow](bug-move-exceeds-latency-limit.md). Each batch now measures its first 256 reads, and takes the fewest workers that end it in 250 ms, or in 50 ms once the cutover waits for it. Reads from memory
+Sixteen had [made 43% of the requests slow](bugs/moves.md#move-exceeds-latency-limit). Each batch now measures its first 256 reads, and takes the fewest workers that end it in 250 ms, or in 50 ms once the cutover waits for it. Reads from memory
 leave a quarter of the cores free.
 
 ## The fixed cost

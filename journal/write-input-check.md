@@ -11,7 +11,7 @@ every other key of the partition then timed out too.
 | --- | --- |
 | Refuse writes to the ranges that the leader knows to be lost | Free, but the knowledge is not stored, and the scrub stops at its first damaged table. A restarted leader, or a write that is the first to meet the block, would still stop the partition. |
 | Apply the write without the previous record | The digest would be unknown for good, and replicas that can still read the record would differ. |
-| Let the replicas agree to skip the write | [Unsafe](bug-damaged-results-block-move.md): a replica may have applied and acknowledged it. |
+| Let the replicas agree to skip the write | [Unsafe](bugs/damage.md#damaged-results-block-move): a replica may have applied and acknowledged it. |
 | **The proposer reads all that the write needs, every time** | Chosen. It needs no knowledge of the damage, and no new command. |
 
 The check covers the condition's key, each mutation's key, and the stored write results that the write's ID needs. It runs after the write limit has admitted the write, so its memory is bounded.

@@ -1,0 +1,152 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. It describes the code of its time; [the manual](../README.md#documentation) describes the present product.
+
+## Moving data
+
+- [The baseline version](baseline.md)
+- [How the data travels](transfer.md)
+- [Who sends each chunk, and when the window stops waiting](transfer-routing.md)
+- [Where a move loses time outside pacing](move-overhead.md)
+- [Carrying files: plain connections, grants, forwarding and a window per link](bulk-transport.md)
+- [Direct writes for staged files](staging-writes.md)
+- [The cost of exporting a chunk](export-speed.md)
+- [Catching up with writes to a moving partition](catch-up.md)
+- [The writes that change batches omit](omitted-writes.md)
+- [Which replicas a cutover waits for](cutover-wait.md)
+- [Warming the cache of the replica that takes over](cache-warming.md)
+- [The kept copy, reverse moves and long pauses](kept-copy.md)
+- [Moves whose source loses state](copy-restart.md)
+- [Repair of a lagging follower](follower-repair.md)
+- [Repairing from an outdated copy](outdated-copies.md)
+- [The mover as a library](library.md)
+
+## Pacing and overload
+
+- [Pacing bulk work](pacing.md)
+- [Where the time of a move goes, on one machine](time-one-machine.md)
+- [Where a move's time goes on separate machines](time-separate-machines.md)
+- [Where the time goes with 1,002 nodes](time-1002-nodes.md)
+- [A fair share for each partition](fair-shares.md)
+- [An overload that grows slowly, or lasts](gradual-overload.md)
+- [Moves off a hot group](hot-sources.md)
+- [Writes to a group that cannot keep up](overload.md)
+- [A cheaper foreground](foreground-cost.md)
+- [One rule for leadership](leadership.md)
+
+## Ranges, backups and loads
+
+- [Splitting a store inside its group](split.md)
+- [Merging two ranges](merge.md)
+- [Ranges in the directory, the client and the commands](ranges.md)
+- [Snapshot reads](snapshot-reads.md)
+- [Backup and restore](backup.md)
+- [A bulk load is an external sort and a restore](bulk-load.md)
+- [Fencing an interrupted import](import-fence.md)
+
+## Requests and the client
+
+- [The request path at 120,000 calls/s](request-path.md)
+- [The cost of saturated requests](request-cost.md)
+- [The time of each feature through each interface](interface-times.md)
+- [The memory of unary calls](request-memory.md)
+- [Followers serve reads](follower-reads.md)
+- [Writes that can be sent again](write-ids.md)
+- [Reading a write's keys before it is proposed](write-input-check.md)
+- [A client's path to the leader](client-paths.md)
+- [Peer calls around one failed link](peer-paths.md)
+- [Every call names its target](call-targets.md)
+- [Mutual TLS: design and cost](tls.md)
+
+## Storage
+
+- [One Pebble store per partition](partition-store.md)
+- [One state machine for a store's apply decisions](store-machine.md)
+- [Where a partition's lifecycle lives](replica.md)
+- [A Raft log of recycled segments](raft-log.md)
+- [The log's cap while a store lacks a majority](log-cap.md)
+- [The store's tail latency, imports and loads](store-speed.md)
+- [A store of 65,536 tables](many-tables.md)
+- [Compactions under heavy overwrites](large-values.md)
+- [Shrinking memtables without reopening a store](memtable-shrinking.md)
+- [Loading small records in random order](random-order-loading.md)
+- [Disk space under heavy overwrites](sweeps.md)
+- [Bounded work after a mass delete](tombstones.md)
+- [Disk space: shared file systems, the estimate, and a full disk](disk-space.md)
+- [One memory limit and one descriptor budget](resource-budget.md)
+- [What deletes or replaces records, and why each is safe](deletions.md)
+
+## Damage
+
+- [Read-back, scrub and the restore of damaged ranges](scrub.md)
+- [Recomputing the digest in each scrub](record-check.md)
+- [Comparing the digests of all replicas](replica-digests.md)
+
+## Old disks and lost groups
+
+- [Empty, old and damaged disks](old-disks.md)
+- [One function decides admission](admission.md)
+- [A planned reboot beside a dead node](shutdown-token.md)
+- [Copied files, stale markers and reverted machines](copied-and-reverted-disks.md)
+- [Recovering from a lost majority](lost-quorum.md)
+- [Moves whose source group is lost](lost-source.md)
+- [A known group is rebuilt only on command](group-rebuild.md)
+- [Spares and zones](spares.md)
+- [One reconciler decides ownership](ownership-reconciler.md)
+- [A data group obeys one start of the control group](control-starts.md)
+- [Rebuilding the control group from the catalogs](control-rebuild.md)
+- [A late activation, and quarantines at cluster version 4](late-activation.md)
+
+## The control group and scale
+
+- [The control group](control-group.md)
+- [Sequence numbers are reserved, not derived from the term](sequence-numbers.md)
+- [The cluster version](cluster-version.md)
+- [The control group's work follows changes](control-cost.md)
+- [An idle node sleeps](idle-nodes.md)
+- [Choosing moves](rebalancing.md)
+- [The balancer](balancer.md)
+- [Checking a manual cutover and a plan](operator-checks.md)
+- [What operators are told when something is down](operator-reports.md)
+- [Many moves on many nodes](scale.md)
+
+## Measurements
+
+- [A benchmark that can judge a move](benchmark-method.md)
+- [Checks on separate machines](separate-machines.md)
+- [One slow or failed node, on separate machines](slow-node-trials.md)
+- [Move rate after the faster pacing reaction](move-rate-runs.md)
+- [The cost of the safety fixes to a move](cost-of-safety-fixes.md)
+- [Figures of the first release](first-release-figures.md)
+- [The comparison with MongoDB](peers.md)
+
+## Tests and reviews
+
+- [Deterministic simulation of moves and repair](simulation.md)
+- [Random faults on real processes](fault-tests.md)
+- [Known faults of other systems, tested here](fault-cases.md)
+- [An independent check of the promises](promises.md)
+- [Soak test](soak.md)
+- [Testing the data of a release](upgrade-fixture.md)
+- [Test packages run in parallel, under one bound for the machine](parallel-tests.md)
+- [Review of changed tests](test-changes.md)
+- [Assumptions about raft, Pebble and gRPC](upstream-assumptions.md)
+- [Design review](design-review.md)
+
+## Bug notes
+
+These are in the repository, and not in the release archive.
+
+- [The client and write IDs](bugs/client.md)
+- [Commands, reports and tests](bugs/commands.md)
+- [The directory and membership](bugs/control.md)
+- [Damaged blocks and wrong replicas](bugs/damage.md)
+- [Disk space](bugs/disk-space.md)
+- [The embedded example](bugs/example.md)
+- [Memory limits and overload](bugs/memory.md)
+- [Moves](bugs/moves.md)
+- [Old disks, logs and elections](bugs/old-disks.md)
+- [Ownership after a restore or a rebuild](bugs/ownership.md)
+- [Repair of a replica](bugs/repair.md)
+- [Connections, roles and certificates](bugs/security.md)
+- [Upgrades](bugs/upgrades.md)
