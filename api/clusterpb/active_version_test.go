@@ -10,7 +10,8 @@ func TestCallNeedsBothEndsToSupportTheOtherActiveVersion(t *testing.T) {
 		version, maxVersion                            uint64
 		isAcceptedByUnfinalized, isAcceptedByFinalized bool
 	}{
-		{3, 0, false, false}, {4, 0, true, false}, {4, 5, true, true}, {5, 5, true, true}, {5, 6, true, true}, {6, 6, false, false},
+		{3, 0, false, false}, {4, 0, true, false}, {4, 5, true, true}, {5, 5, true, true}, {5, 6, true, true}, {6, 6, true, true},
+		{7, 7, false, false},
 	} {
 		called := NewTarget("graph", address)
 		called.ProtocolVersion, called.MaxProtocolVersion = test.version, test.maxVersion

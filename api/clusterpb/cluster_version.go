@@ -9,12 +9,14 @@ const (
 	ClusterVersion4 uint32 = 4
 	// ClusterVersion5 is the first version that is stored.
 	ClusterVersion5 uint32 = 5
+	// ClusterVersion6 has everything that commit d82e904a, the release of version 5, cannot read or apply identically.
+	ClusterVersion6 uint32 = 6
 
 	// MinClusterVersion and MaxClusterVersion bound the versions that this binary supports.
-	MinClusterVersion, MaxClusterVersion = ClusterVersion4, ClusterVersion5
+	MinClusterVersion, MaxClusterVersion = ClusterVersion4, ClusterVersion6
 )
 
-// IsGatedVersion reports whether this binary supports version, and the previous release does not.
+// IsGatedVersion reports whether this binary supports version, and the first release does not.
 func IsGatedVersion(version uint32) bool {
 	return version > MinClusterVersion && version <= MaxClusterVersion
 }

@@ -44,8 +44,16 @@ func GetIntroducingVersion(command *clusterpb.Command) uint32 {
 		*clusterpb.Command_QuarantinePartition,
 		*clusterpb.Command_UpdateRegistry:
 		return clusterpb.ClusterVersion4
-	default:
+	case *clusterpb.Command_DiscardQuarantined,
+		*clusterpb.Command_SetClusterVersion,
+		*clusterpb.Command_HoldChanges,
+		*clusterpb.Command_SplitPartition,
+		*clusterpb.Command_SetAtomicPrefix,
+		*clusterpb.Command_AdjustDigest,
+		*clusterpb.Command_AdoptControlStart:
 		return clusterpb.ClusterVersion5
+	default:
+		return clusterpb.ClusterVersion6
 	}
 }
 

@@ -17,8 +17,8 @@ func TestFinalizedGroupStillTalksToAnUpgradedOne(t *testing.T) {
 	leader := finalized.nodes[0].member
 	waitUntil(t, "the finalization succeeds", func() bool { return leader.FinalizeUpgrade(t.Context()) == nil })
 	requireNoError(t, leader.FinalizeUpgrade(t.Context()))
-	if versions := fmt.Sprint(finalized.nodes[2].member.GetClusterVersion(), other.nodes[0].member.GetClusterVersion()); versions != "5 4" {
-		t.Fatalf("the groups have the cluster versions %s; expected 5 and 4", versions)
+	if versions := fmt.Sprint(finalized.nodes[2].member.GetClusterVersion(), other.nodes[0].member.GetClusterVersion()); versions != "6 4" {
+		t.Fatalf("the groups have the cluster versions %s; expected 6 and 4", versions)
 	}
 	for caller, group := range map[*testNode]*testGroup{finalized.nodes[0]: other, other.nodes[0]: finalized} {
 		_, err := transfer.CallOnce[*clusterpb.ReplicaStatus](t.Context(), caller.member.CallPeer,
@@ -48,16 +48,16 @@ func TestMemberThatDoesNotAnswerBlocksTheFinalization(t *testing.T) {
 	}})
 	requireNoError(t, err)
 	waitUntil(t, "only node 13 blocks the finalization", func() bool {
-		return fmt.Sprint(leader.member.FinalizeUpgrade(t.Context())) == "cannot activate cluster version 5: node 13 does not answer"
+		return fmt.Sprint(leader.member.FinalizeUpgrade(t.Context())) == "cannot activate cluster version 6: node 13 does not answer"
 	})
 }
 
 func TestCommandOfLaterReleaseStopsTheMember(t *testing.T) {
 	member := startGroup(t, 1).nodes[0].member
 	defer func() {
-		if message := fmt.Sprint(recover()); !strings.Contains(message, "log index 1: the command sets cluster version 6") {
+		if message := fmt.Sprint(recover()); !strings.Contains(message, "log index 1: the command sets cluster version 7") {
 			t.Errorf("Apply ended with %s; expected a panic that names the index and the version", message)
 		}
 	}()
-	member.Apply(move.Entry{Index: 1, Command: clusterpb.NewSetClusterVersion(6)})
+	member.Apply(move.Entry{Index: 1, Command: clusterpb.NewSetClusterVersion(7)})
 }

@@ -48,16 +48,16 @@ func TestFinalizationNamesTheMembersThatBlockIt(t *testing.T) {
 	c.groups[1].runLocked(func() { c.groups[1].oldNodeID = 4 })
 	c.groups[2].runLocked(func() { c.groups[2].deadNodeID = 9 })
 	requireRefusal(c, (*Service).FinalizeUpgrade, finalizeRequest, reasonInvalid,
-		"cannot activate cluster version 5: node 4 supports version 4 at most; node 9 does not answer")
+		"cannot activate cluster version 6: node 4 supports version 4 at most; node 9 does not answer")
 	var status *bulkmoverpb.ClusterStatus
 	waitUntil(t, "every group answers within the refreshTimeout of one status", func() bool {
 		status = mustCall(c, (*Service).GetStatus, nil)
 		return !slices.ContainsFunc(status.Groups, func(group *bulkmoverpb.GroupStatus) bool { return group.LeaderNodeId == 0 })
 	})
 	requireEqual(t, "the versions and the blocker count",
-		fmt.Sprint(status.ClusterVersion, status.MaxClusterVersion, len(status.UpgradeBlockers)), "4 5 2")
-	requireRefusal(c, (*Service).FinalizeUpgrade, &bulkmoverpb.FinalizeUpgradeRequest{ClusterVersion: 6}, reasonInvalid,
-		"cannot activate cluster version 6: nodes 1, 2, 3, 5, 6, 7, 8 support version 5 at most")
+		fmt.Sprint(status.ClusterVersion, status.MaxClusterVersion, len(status.UpgradeBlockers)), "4 6 2")
+	requireRefusal(c, (*Service).FinalizeUpgrade, &bulkmoverpb.FinalizeUpgradeRequest{ClusterVersion: 7}, reasonInvalid,
+		"cannot activate cluster version 7: nodes 1, 2, 3, 5, 6, 7, 8 support version 6 at most")
 	c.waitForVersion(clusterpb.MinClusterVersion)
 }
 
@@ -106,7 +106,7 @@ func TestFinalizedClusterRefusesAGroupWithThePreviousRelease(t *testing.T) {
 	group.runLocked(func() { group.oldNodeID, group.catalog = 6, catalog.New(group.catalog.GetMembers()) })
 	request := &bulkmoverpb.AddGroupRequest{Id: 1, Nodes: group.nodes}
 	requireRefusal(c, (*Service).AddGroup, request, reasonInvalid,
-		"group 1 cannot join a cluster of version 5: node 6 supports version 4 at most")
+		"group 1 cannot join a cluster of version 6: node 6 supports version 4 at most")
 	group.runLocked(func() { group.oldNodeID = 0 })
 	mustCall(c, (*Service).AddGroup, request)
 	c.groups = append(c.groups, group)

@@ -78,8 +78,8 @@ func checkIdentity(fs vfs.FS, directory string, expected identity) error {
 		return err
 	case stored.FormatVersion < 1 || stored.FormatVersion > int(clusterpb.MaxClusterVersion) ||
 		stored.FormatVersion > expected.FormatVersion && stored.FormatVersion <= int(clusterpb.MinClusterVersion):
-		return fmt.Errorf("%s has format version %d; this binary reads versions 1, %d and %d",
-			path, stored.FormatVersion, expected.FormatVersion, clusterpb.MaxClusterVersion)
+		return fmt.Errorf("%s has format version %d; this binary reads versions 1, %d and %d to %d",
+			path, stored.FormatVersion, expected.FormatVersion, clusterpb.ClusterVersion5, clusterpb.MaxClusterVersion)
 	case stored.ClusterID != expected.ClusterID:
 		return fmt.Errorf("data directory %s belongs to cluster %q, not %q",
 			directory, stored.ClusterID, expected.ClusterID)

@@ -96,8 +96,9 @@ type simulation struct {
 
 func newSimulation(seed uint64, reconcile reconcileFunction) *simulation {
 	s := &simulation{
-		random: rand.New(rand.NewPCG(seed, 0)), reconcile: reconcile, clusterVersion: clusterpb.ClusterVersion4 + uint32(seed%2),
-		lineages: map[*clusterpb.DirectoryEntry]int{}, oracle: newOracle(), events: map[event]int{},
+		random: rand.New(rand.NewPCG(seed, 0)), reconcile: reconcile,
+		clusterVersion: []uint32{clusterpb.MinClusterVersion, clusterpb.MaxClusterVersion}[seed%2],
+		lineages:       map[*clusterpb.DirectoryEntry]int{}, oracle: newOracle(), events: map[event]int{},
 		keyNames: partitionNames, faultStepCount: faultStepCount,
 		faults: []event{eventLeaderChange, eventOutage, eventReboot},
 	}

@@ -21,15 +21,16 @@ func TestOnlyGatedCommandsLeaveEntryFormat1(t *testing.T) {
 	for expectedFormat, command := range map[byte]*clusterpb.Command{
 		1: {Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{Partition: "p"}}},
 		5: clusterpb.NewSetClusterVersion(clusterpb.ClusterVersion5),
+		6: {Kind: &clusterpb.Command_ReleaseMergeSource{ReleaseMergeSource: &clusterpb.ReleaseMergeSource{}}},
 	} {
 		data, err := encodeEntry(command)
 		requireNoError(t, err)
 		if _, _, err := decodeEntry(data); err != nil || data[0] != expectedFormat {
 			t.Errorf("{%v} has format %d and decodes with %v; expected format %d", command, data[0], err, expectedFormat)
 		}
-		data[0] = 6
+		data[0] = 7
 		_, _, err = decodeEntry(data)
-		requireErrorText(t, err, "format version 6; this binary supports cluster version 5")
+		requireErrorText(t, err, "format version 7; this binary supports cluster version 6")
 	}
 }
 
@@ -37,7 +38,7 @@ func TestCommandOfLaterReleaseIsNeitherProposedNorSkipped(t *testing.T) {
 	r, _ := newTestReplica(t, newVoters(3))
 	unknown := &clusterpb.Command{}
 	unknown.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), nil))
-	for _, command := range []*clusterpb.Command{unknown, clusterpb.NewSetClusterVersion(6)} {
+	for _, command := range []*clusterpb.Command{unknown, clusterpb.NewSetClusterVersion(7)} {
 		requireErrorText(t, r.checkProposalVersion(t.Context(), command), "this binary supports")
 		data, err := encodeEntry(command)
 		requireNoError(t, err)

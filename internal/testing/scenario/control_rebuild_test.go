@@ -202,7 +202,7 @@ func TestRebuildOfTheControlGroupFinalizesTheUpgrade(t *testing.T) {
 	c.loseControlDisks()
 	c.requireOutput(binaryPath, "group rebuild 0 --dry-run", "also finalizes the upgrade")
 	c.runCommand("group rebuild 0 --yes")
-	c.waitForClusterVersion(clusterpb.ClusterVersion5, allGroups...)
+	c.waitForClusterVersion(clusterpb.MaxClusterVersion, allGroups...)
 	c.finishMove(id)
 	records.checkRecords(destinationGroup)
 }

@@ -38,7 +38,7 @@ func TestDisksFromBeforeTheFinalizationGetItsVersion(t *testing.T) {
 	c.waitUntil(func() error { return c.tryCommand("group accept-restore 0 --yes") })
 	c.waitUntilFenced("old", listInitialMembers(sourceGroup)...)
 	c.runCommand("group accept-restore %d --yes", sourceGroup)
-	c.waitForClusterVersion(clusterpb.ClusterVersion5, allGroups...)
+	c.waitForClusterVersion(clusterpb.MaxClusterVersion, allGroups...)
 	resident.checkRecords(sourceGroup)
 	moved.checkRecords(destinationGroup)
 	c.runCommand("partition discard-copy %s --group %d --yes", moved.partition, sourceGroup)
@@ -53,7 +53,7 @@ func TestFinalizationOutlastsItsControlLeaderAndARebuild(t *testing.T) {
 	c.waitUntilRecorded(listInitialMembers(destinationGroup)...)
 	c.setFaults(faultinject.Faults{BlockOutbound: slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))}, controlIDs...)
 	c.waitUntil(func() error {
-		_, err := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(controlGroup))).Propose(c.newContext(), clusterpb.NewSetClusterVersion(clusterpb.ClusterVersion5))
+		_, err := clustergrpc.NewPeerClient(c.getConnection(c.getLeader(controlGroup))).Propose(c.newContext(), clusterpb.NewSetClusterVersion(clusterpb.MaxClusterVersion))
 		return err
 	})
 	c.waitForClusterVersion(clusterpb.ClusterVersion4, sourceGroup, destinationGroup)
@@ -62,7 +62,7 @@ func TestFinalizationOutlastsItsControlLeaderAndARebuild(t *testing.T) {
 	c.setFaults(faultinject.Faults{}, controlIDs...)
 
 	c.rebuildGroup(destinationGroup)
-	c.waitForClusterVersion(clusterpb.ClusterVersion5, allGroups...)
+	c.waitForClusterVersion(clusterpb.MaxClusterVersion, allGroups...)
 	c.runMove(records.partition, destinationGroup)
 	records.checkRecords(destinationGroup)
 }

@@ -70,7 +70,7 @@ func (c *testCluster) requireBlockedFinalization(expectedCause string) {
 			c.t.Fatalf("the finalization succeeded; expected %q", expectedCause)
 		}
 		return checkCondition(strings.Contains(err.Error(), "exit status 1") &&
-			strings.Contains(err.Error(), "cannot activate cluster version 5: "+expectedCause+"\n"), "expected %q; got %v", expectedCause, err)
+			strings.Contains(err.Error(), "cannot activate cluster version 6: "+expectedCause+"\n"), "expected %q; got %v", expectedCause, err)
 	})
 }
 
@@ -212,7 +212,7 @@ func TestFinalizationWaitsForMembersAndThenRefusesPreviousRelease(t *testing.T) 
 	c.runCommand("node add %d=%s --group %d", joined.ID, joined.Address, sourceGroup)
 	c.waitUntilCurrent(sourceGroup)
 	c.requireBlockedFinalization(fmt.Sprintf("node %d supports version 4 at most", joined.ID))
-	c.requireOutput(binaryPath, "status", fmt.Sprintf("Cluster version 4; version 5 is blocked: node %d supports", joined.ID))
+	c.requireOutput(binaryPath, "status", fmt.Sprintf("Cluster version 4; version 6 is blocked: node %d supports", joined.ID))
 	const refusalText = "is not active yet: it needs cluster version 5, and the active version is 4; upgrade every node, " +
 		"and then run 'bulkmover cluster finalize-upgrade'"
 	if err := c.tryCommand("partition discard-copy resident --group 2 --yes"); !strings.Contains(fmt.Sprint(err), refusalText) {
@@ -223,8 +223,8 @@ func TestFinalizationWaitsForMembersAndThenRefusesPreviousRelease(t *testing.T) 
 	c.runCommand("node remove %d", joined.ID)
 
 	c.runCommand("cluster finalize-upgrade")
-	c.requireOutput(binaryPath, "cluster finalize-upgrade --json", `"cluster_version": 5`)
-	c.requireOutput(binaryPath, "status --json", `"cluster_version": 5`)
+	c.requireOutput(binaryPath, "cluster finalize-upgrade --json", `"cluster_version": 6`)
+	c.requireOutput(binaryPath, "status --json", `"cluster_version": 6`)
 
 	// The previous command line keeps working.
 	c.requireOutput(previousBinary, "status", "LEADER")
@@ -240,11 +240,11 @@ func TestFinalizationWaitsForMembersAndThenRefusesPreviousRelease(t *testing.T) 
 	c.applyToNodes(c.KillNode, nodeID)
 	c.applyToNodes(c.StartNode, nodeID)
 	c.waitUntilExited(nodeID)
-	c.waitForLogLine(nodeID, "node.json has format version 5; this binary reads versions 1 to 2")
+	c.waitForLogLine(nodeID, "node.json has format version 6; this binary reads versions 1 to 2")
 	c.requireNoError(os.RemoveAll(c.getNode(nodeID).DataDirectory))
 	c.applyToNodes(c.StartNode, nodeID)
-	c.waitForLogLine(nodeID, "the caller has protocol version 4; this node has 5")
-	c.waitForLogLine(listPeers(nodeID)[0], "the caller has protocol version 5; this node has 4")
+	c.waitForLogLine(nodeID, "the caller has protocol version 4; this node has 6")
+	c.waitForLogLine(listPeers(nodeID)[0], "the caller has protocol version 6; this node has 4")
 	records.putRandomRecords(0, 100, 3)
 	c.switchBinary(c.KillNode, binaryPath, nodeID)
 	records.checkRecords(sourceGroup)
