@@ -13,6 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/backup/location"
 	"github.com/porchester-graph/bulkmover/internal/backup/repository"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
@@ -181,6 +182,9 @@ func (c *creation) listRanges(ctx context.Context) ([]*bulkmoverpb.Partition, er
 	if err != nil {
 		return nil, err
 	}
+	if whole := messagepb.GetPartitionName(c.partition); whole != c.partition {
+		return nil, bulkmoverpb.NewInvalid("%q is one range of partition %q; a backup needs the partition's name", c.partition, whole)
+	}
 	if c.creationID != 0 && described.CreationId != c.creationID {
 		return nil, bulkmoverpb.NewInvalid(
 			"partition %q was dropped and created again during its backup, or the control group was rebuilt", c.partition)
@@ -204,16 +208,22 @@ func (c *creation) copyRanges(ctx context.Context) error {
 		if err == nil && keyrange.IsFull(c.finished) {
 			return nil
 		}
+		finishedBefore := slices.Clone(c.finished)
 		for _, described := range listed {
 			if err == nil && !keyrange.Contains(c.finished, convertBounds(described.Bounds)) {
 				receivedBytes := c.receivedBytes.Load()
-				if err = c.copyRange(ctx, described); err == nil || c.receivedBytes.Load() > receivedBytes {
+				if err = c.copyRange(ctx, described); err != nil && c.receivedBytes.Load() > receivedBytes {
 					failingSince = time.Time{}
 				}
 			}
 		}
-		if err == nil {
-			continue
+		if len(keyrange.Subtract(c.finished, finishedBefore...)) > 0 {
+			if failingSince = (time.Time{}); err == nil {
+				continue
+			}
+		} else if err == nil {
+			gap := keyrange.Subtract(keyrange.Set{{}}, c.finished...)[0]
+			err = fmt.Errorf("the control group lists no range of partition %q that serves the keys from %.64q", c.partition, gap.Start)
 		}
 		if errors.Is(err, errChangesLost) {
 			if lostChangesCount++; lostChangesCount > maxLostChangesCount+len(listed) {
@@ -247,7 +257,16 @@ func (c *creation) copyRange(ctx context.Context, described *bulkmoverpb.Partiti
 		return err
 	}
 	bounds := convertBounds(held.Bounds)
-	if reason := findFullCopyReason(earlier, held); reason == "" && earlier != nil {
+	reason := findFullCopyReason(earlier, held)
+	if reason == "" && earlier != nil {
+		c.reportProgress(0, "checking the files of earlier backups")
+		if err := c.run.CheckRange(ctx, earlier); errors.Is(err, repository.ErrDamaged) {
+			reason = fmt.Sprintf("its earlier files cannot be reused (%v)", err)
+		} else if err != nil {
+			return rejectedError{err}
+		}
+	}
+	if reason == "" && earlier != nil {
 		copying.backedUp = earlier
 	} else {
 		copying.backedUp = &clusterpb.BackupRange{Bounds: bounds, Source: held.Source, Checkpoint: &clusterpb.Checkpoint{ChangesThrough: held.LastIndex}}

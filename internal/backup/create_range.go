@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -65,8 +66,12 @@ func (b *rangeBackup) holdChanges(ctx context.Context, position *clusterpb.LogPo
 	response, err := b.leader.HoldChanges(ctx, &clusterpb.HoldChangesRequest{
 		Partition: b.name, HoldMs: uint64(max(b.options.KeepChanges, runningHold).Milliseconds()), Position: position,
 	})
-	if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_MOVED {
+	switch bulkmoverpb.GetRefusal(err).GetReason() {
+	case bulkmoverpb.Refusal_REASON_MOVED:
 		return nil, errOwnerChanged
+	case bulkmoverpb.Refusal_REASON_NOT_FOUND:
+		// Only the control group can tell that the partition is dropped, so the refusal must not reach the caller.
+		return nil, fmt.Errorf("%w: group %d does not have range %q", errOwnerChanged, b.group.Id, b.name)
 	}
 	return response, err
 }

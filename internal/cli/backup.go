@@ -130,7 +130,7 @@ func listBackups(in *invocation, source location.Location, selection repository.
 			view, err = newBackupView(manifest), check(manifest)
 		}
 		if errors.Is(err, repository.ErrPruned) {
-			return in.ctx.Err()
+			return err
 		} else if err != nil {
 			view.Error = err.Error()
 		}
@@ -216,6 +216,8 @@ type pruneView struct {
 	IsDryRun   bool         `json:"is_dry_run"`
 	Deleted    []backupView `json:"deleted"`
 	FreedBytes uint64       `json:"freed_bytes"`
+	// UnreferencedBytes is the size of the files that no backup lists, and that only a later command may delete.
+	UnreferencedBytes uint64 `json:"unreferenced_bytes"`
 }
 
 func newBackupPruneCommand() *cobra.Command {
@@ -224,7 +226,8 @@ func newBackupPruneCommand() *cobra.Command {
 	cmd := newLocationCommand(&cobra.Command{
 		Use:   "prune LOCATION --keep N",
 		Short: "Delete old backups, and the files that no other needs",
-		Long: `Delete all but the newest backups of each partition and cluster, and the files that no remaining backup needs.
+		Long: `Delete all but the newest intact backups of each partition and cluster, and the files that no remaining backup needs.
+It first reads the files of the backups that it keeps, and exits with 1 if one of them is damaged.
 It is safe while backups are being written, and needs no cluster.`,
 		Example: "  bulkmover backup prune s3://backups/production --keep 7 --dry-run",
 	}, func(in *invocation, target location.Location) error {
@@ -233,7 +236,7 @@ It is safe while backups are being written, and needs no cluster.`,
 		}
 		return pruneBackups(in, target, partition, options)
 	})
-	cmd.Flags().IntVar(&options.KeptCount, "keep", 0, "keep the newest `N` backups")
+	cmd.Flags().IntVar(&options.KeptCount, "keep", 0, "keep the newest `N` intact backups")
 	cmd.Flags().DurationVar(&options.KeptAge, "keep-within", 0, "also keep the backups that are younger than this")
 	cmd.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "only show what would be deleted")
 	cmd.Flags().StringVar(&partition, "partition", "", "prune only the partition `NAME`")
@@ -254,6 +257,7 @@ func pruneBackups(in *invocation, target location.Location, partition string, op
 			return failures
 		} else if result != nil {
 			view.Deleted, view.FreedBytes = append(view.Deleted, mapSlice(result.Deleted, newBackupView)...), view.FreedBytes+result.FreedBytes
+			view.UnreferencedBytes += result.UnreferencedBytes
 		}
 	}
 	if partition != "" && failures == nil && view.FreedBytes == 0 {
@@ -270,5 +274,9 @@ func pruneBackups(in *invocation, target location.Location, partition string, op
 			verb = "Would delete"
 		}
 		table.addLine("%s %s of files. Backups: %d.", verb, formatByteCount(view.FreedBytes), len(view.Deleted))
+		if view.UnreferencedBytes > 0 {
+			table.addLine("Kept %s of files that no backup lists. Pruning deletes them once they have been unreferenced for 7 days.",
+				formatByteCount(view.UnreferencedBytes))
+		}
 	}), failures)
 }

@@ -99,6 +99,13 @@ type backupJob struct {
 	expectedBytes uint64
 }
 
+func (j *backupJob) printNotice(text string) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.printer.clear()
+	fmt.Fprintln(j.in.stderr, textformat.EscapeText(text))
+}
+
 func (j *backupJob) backUpPartition(name string) (*createdBackupView, error) {
 	options, view := j.options, &createdBackupView{Notices: []string{}}
 	var previous *backup.Progress
@@ -115,10 +122,7 @@ func (j *backupJob) backUpPartition(name string) (*createdBackupView, error) {
 		j.printer.update("", formatCopyProgress("backing up", shown, j.resumedBytes, j.startedAt))
 	}
 	options.OnNotice = func(text string) {
-		j.mutex.Lock()
-		defer j.mutex.Unlock()
-		j.printer.clear()
-		fmt.Fprintln(j.in.stderr, textformat.EscapeText(text))
+		j.printNotice(text)
 		view.Notices = append(view.Notices, text)
 	}
 	result, err := j.cluster.Create(j.in.ctx, name, j.target, options)
@@ -152,7 +156,9 @@ func (j *backupJob) backUpAll() error {
 			defer slots.Release(slotCount)
 			var err error
 			views[index], err = j.backUpPartition(partition.Name)
-			if err != nil && bulkmoverpb.GetRefusal(err).GetReason() != bulkmoverpb.Refusal_REASON_NOT_FOUND {
+			if bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND {
+				j.printNotice(fmt.Sprintf("partition %q has been dropped meanwhile, and has no new backup", partition.Name))
+			} else if err != nil {
 				failures[index] = fmt.Errorf("partition %q: %w", partition.Name, err)
 			}
 		})

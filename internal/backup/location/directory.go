@@ -8,13 +8,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 )
 
-const copyBlockBytes = 256 << 10
+const (
+	copyBlockBytes = 256 << 10
+	partialSuffix  = ".partial"
+	// maxMissingCount is how often a listing repeats the stat of a directory entry after ENOENT.
+	maxMissingCount = 2
+)
 
 // directory keeps each object in a file. An interrupted PutObject can leave an object whose name ends with ".partial".
 type directory struct{ path string }
@@ -27,7 +33,7 @@ func (d *directory) getPath(name string) string {
 
 func (d *directory) PutObject(ctx context.Context, name string, content io.ReaderAt, sizeBytes int64) error {
 	path := d.getPath(name)
-	partialPath := path + "." + rand.Text() + ".partial"
+	partialPath := path + "." + rand.Text() + partialSuffix
 	file, err := d.createFile(partialPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = d.createFile(partialPath) // DeleteObject has removed the empty parent.
@@ -81,21 +87,57 @@ func (d *directory) ReadObject(ctx context.Context, name string, output io.Write
 	return copyBlocks(ctx, output, file)
 }
 
-func (d *directory) ListObjects(ctx context.Context, directory string) (objects []Object, _ error) {
-	err := fs.WalkDir(os.DirFS(d.path), directory, func(name string, entry fs.DirEntry, err error) error {
-		var info fs.FileInfo
-		if err == nil && !entry.IsDir() {
-			if info, err = os.Stat(d.getPath(name)); err == nil {
-				objects = append(objects, Object{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime()})
+func (d *directory) ListObjects(ctx context.Context, directory string) ([]Object, error) {
+	objects, err := listDirectory(ctx, os.DirFS(d.path), directory)
+	if err != nil {
+		return nil, &fs.PathError{Op: "list", Path: d.path, Err: err}
+	}
+	sortObjects(objects)
+	return objects, nil
+}
+
+// listDirectory returns the files at any depth below directory. It reads a directory again if an entry has vanished before
+// its stat: the result would otherwise have neither that object nor the one that has replaced it. It fails if the entry is
+// still there.
+func listDirectory(ctx context.Context, root fs.FS, directory string) (objects []Object, _ error) {
+	isListed, missingCounts := map[string]bool{}, map[string]int{}
+	for isComplete := false; !isComplete; {
+		entries, err := fs.ReadDir(root, directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		isComplete = true
+		for _, entry := range entries {
+			name := directory + "/" + entry.Name()
+			if isListed[name] {
+				continue
+			}
+			found, err := listEntry(ctx, root, name, entry.IsDir())
+			switch {
+			case err == nil:
+				objects, isListed[name] = append(objects, found...), true
+			case entry.IsDir() || !errors.Is(err, fs.ErrNotExist) || missingCounts[name] == maxMissingCount:
+				return nil, err
+			case !strings.HasSuffix(name, partialSuffix):
+				missingCounts[name]++
+				isComplete = false
 			}
 		}
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
-			return context.Cause(ctx)
-		}
-		return &fs.PathError{Op: "list", Path: d.path, Err: err}
-	})
-	sortObjects(objects)
-	return objects, err
+	}
+	return objects, context.Cause(ctx)
+}
+
+func listEntry(ctx context.Context, root fs.FS, name string, isDirectory bool) ([]Object, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	} else if isDirectory {
+		return listDirectory(ctx, root, name)
+	}
+	info, err := fs.Stat(root, name)
+	if err != nil {
+		return nil, err
+	}
+	return []Object{{Name: name, SizeBytes: info.Size(), ModifiedAt: info.ModTime()}}, nil
 }
 
 // DeleteObject is durable, so that a manifest cannot return after its files are gone.

@@ -14,6 +14,7 @@ import (
 // Base is what a run continues: the newest checkpoint of its cluster, and that cluster's newest backup.
 type Base struct {
 	// Ranges is disjoint. Each file of it is in the location, and is protected by the run's checkpoint.
+	// Run.CheckRange tells whether their content is intact.
 	Ranges []*clusterpb.BackupRange
 	// finishedID is that of the backup; empty if there is none.
 	finishedID string
@@ -30,7 +31,7 @@ var errFound = errors.New("the manifest is found")
 
 // findNewest returns the newest intact manifest in directory that is from the run's cluster, or nil.
 func (r *Run) findNewest(ctx context.Context, directory string, onNotice func(string)) (entry Entry, newest *Manifest, _ error) {
-	entries, err := listEntries(ctx, r.target, directory, r.header.Partition)
+	entries, err := listEntriesTwice(ctx, r.target, r.header.Partition, directory)
 	if err != nil {
 		return entry, nil, err
 	}
@@ -84,7 +85,7 @@ func (r *Run) readBase(ctx context.Context, isFull bool, onNotice func(string)) 
 // orderAfterEarlierRuns raises the run's ID above those in the location. A clock that is behind would otherwise make the
 // newest backup look like the oldest, which Prune deletes and a restore ignores.
 func (r *Run) orderAfterEarlierRuns(ctx context.Context) error {
-	entries, err := listAllEntries(ctx, r.target, r.header.Partition)
+	entries, err := listEntriesTwice(ctx, r.target, r.header.Partition, unfinishedDirectory, finishedDirectory)
 	for _, entry := range entries {
 		if startedAt, err := time.Parse(idTimeLayout, entry.ID[:len(idTimeLayout)]); err == nil && entry.ID > r.header.Id {
 			r.header.Id = newID(startedAt.Add(time.Microsecond))
@@ -117,12 +118,23 @@ func (r *Run) Begin(ctx context.Context, isFull bool, onNotice func(string)) (*B
 		}
 		sizes, err := listFileSizes(ctx, r.target, r.header.Partition)
 		base.Ranges = slices.DeleteFunc(base.Ranges, func(backedUp *clusterpb.BackupRange) bool {
-			damage := sizes.checkFiles(r.header.Partition, backedUp)
-			if damage != nil && err == nil {
-				onNotice(fmt.Sprintf("copying partition %q in full from key %.64q: %v", r.header.Partition, backedUp.Bounds.Start, damage))
+			if err != nil {
+				return true
 			}
-			return damage != nil
+			failure := sizes.checkFiles(ctx, r.target, r.header.Partition, backedUp)
+			if errors.Is(failure, ErrDamaged) {
+				onNotice(fmt.Sprintf("copying partition %q in full from key %.64q: %v", r.header.Partition, backedUp.Bounds.Start, failure))
+			} else {
+				err = failure
+			}
+			return failure != nil
 		})
 		return base, err
 	}
+}
+
+// CheckRange reads the files that backedUp has from earlier runs, and returns an ErrDamaged unless they are intact. That takes
+// long, so the run must save checkpoints meanwhile. Finish makes the same check, and reads no file twice.
+func (r *Run) CheckRange(ctx context.Context, backedUp *clusterpb.BackupRange) error {
+	return r.checker.checkRanges(ctx, backedUp)
 }

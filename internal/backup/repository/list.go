@@ -25,8 +25,10 @@ type Entry struct {
 
 // ListBackups returns the finished backups of partition, or of all if that is empty. Those of each are oldest first.
 func ListBackups(ctx context.Context, target location.Location, partition string) ([]Entry, error) {
-	return listEntries(ctx, target, finishedDirectory, partition)
+	return listEntriesTwice(ctx, target, partition, finishedDirectory)
 }
+
+func compareEntries(a, b Entry) int { return strings.Compare(a.Name, b.Name) }
 
 func listEntries(ctx context.Context, target location.Location, directory, partition string) (entries []Entry, _ error) {
 	if partition != "" {
@@ -44,7 +46,10 @@ func listEntries(ctx context.Context, target location.Location, directory, parti
 // ReadManifest returns an error that matches fs.ErrNotExist if the backup has been deleted since it was listed.
 func ReadManifest(ctx context.Context, target location.Location, entry Entry) (*Manifest, error) {
 	var encoded bytes.Buffer
-	if err := target.ReadObject(ctx, entry.Name, &limitedWriter{&encoded, maxManifestBytes}); err != nil {
+	if err := readObject(ctx, target, entry.Name, func() io.Writer {
+		encoded.Reset()
+		return &limitedWriter{&encoded, maxManifestBytes}
+	}); err != nil {
 		return nil, err
 	}
 	directory, _, _ := strings.Cut(entry.Name, "/")
@@ -87,46 +92,4 @@ func (w *limitedWriter) Write(data []byte) (int, error) {
 
 func sortByStart[Element any](elements []Element, getRange func(Element) *clusterpb.KeyRange) {
 	slices.SortFunc(elements, func(a, b Element) int { return bytes.Compare(getRange(a).Start, getRange(b).Start) })
-}
-
-// fileSizes has the size of each file of a partition, by object name.
-type fileSizes map[string]int64
-
-func listFileSizes(ctx context.Context, target location.Location, partition string) (fileSizes, error) {
-	objects, err := target.ListObjects(ctx, filesDirectory+"/"+formatPartitionKey(partition))
-	sizes := make(fileSizes, len(objects))
-	for _, object := range objects {
-		sizes[object.Name] = object.SizeBytes
-	}
-	return sizes, err
-}
-
-// checkFiles returns an error unless each file of ranges exists with its size.
-func (s fileSizes) checkFiles(partition string, ranges ...*clusterpb.BackupRange) error {
-	for _, backedUp := range ranges {
-		for _, file := range backedUp.Files {
-			if file.File == nil {
-				continue
-			}
-			name := formatFileName(partition, file)
-			sizeBytes, exists := s[name]
-			if !exists {
-				return newDamageError("file %s is missing", name)
-			}
-			if err := checkFileSize(name, sizeBytes, file.File); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func checkFileSize(name string, sizeBytes int64, file *clusterpb.File) error {
-	switch {
-	case uint64(sizeBytes) < file.Size:
-		return newDamageError("file %s is truncated: it has %d of %d bytes", name, sizeBytes, file.Size)
-	case uint64(sizeBytes) > file.Size:
-		return newDamageError("file %s has %d bytes, expected %d", name, sizeBytes, file.Size)
-	}
-	return nil
 }

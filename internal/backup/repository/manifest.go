@@ -5,6 +5,7 @@
 //	manifests/KEY/ID.manifest   a finished backup
 //	unfinished/KEY/ID.manifest  the checkpoint of a run
 //	files/KEY/ID/CHECKSUM.sst   a chunk or a change batch, as a move sends it
+//	unreferenced/KEY/ID.txt     the files that a Prune found in no manifest
 //
 // A manifest lists all files of its backup, those of earlier runs included. No object is shared between two writers,
 // and there is no index, so any number of processes can use a location. prune.go has the rules that keep that safe.
@@ -43,6 +44,7 @@ const (
 	MaxFileBytes = 128 << 20
 
 	finishedDirectory, unfinishedDirectory, filesDirectory = "manifests", "unfinished", "files"
+	orphansDirectory                                       = "unreferenced"
 	manifestSuffix                                         = ".manifest"
 )
 

@@ -19,7 +19,9 @@ import (
 //  2. A run uses the files of another manifest only if that still exists after the run's checkpoint lists them.
 //  3. A run deletes its checkpoint after it has written its manifest, and fails if the checkpoint can have expired.
 //  4. Prune deletes manifests first. It then lists the files, and after that reads all manifests and checkpoints, until their
-//     list is the same before and after. It deletes the listed files that none of them protects.
+//     list is the same before and after. It deletes no file that any of them has protected since Prune began.
+//  5. Prune deletes a file at once only if a manifest shows that it is obsolete. prune_files.go has the rule for the others.
+//  6. Prune deletes a backup only after it has read every file of PruneOptions.KeptCount newer ones, and found them intact.
 
 const (
 	// MaxCheckpointInterval is the longest time between the checkpoints of a run.
@@ -31,9 +33,9 @@ const (
 
 // PruneOptions selects the backups to keep. They apply to each partition name and cluster ID separately.
 type PruneOptions struct {
-	// KeptCount is the number of newest backups to keep, and at least 1.
+	// KeptCount is the number of newest intact backups to keep, and at least 1. Damaged ones between them are kept too.
 	KeptCount int
-	// KeptAge also keeps those that began less than this long ago.
+	// KeptAge also keeps those that are younger than this, by the clocks of the processes or by that of the location.
 	KeptAge  time.Duration
 	IsDryRun bool
 }
@@ -43,6 +45,8 @@ type PruneResult struct {
 	// Deleted has manifests without their files.
 	Deleted    []*Manifest
 	FreedBytes uint64
+	// UnreferencedBytes is the size of the files that no manifest lists, and that only a later Prune may delete.
+	UnreferencedBytes uint64
 }
 
 // listAllEntries returns the checkpoints and then the backups. A run that finishes meanwhile is in at least one of the two.
@@ -63,7 +67,7 @@ func (e Entry) isFinished() bool { return strings.HasPrefix(e.Name, finishedDire
 
 // ListPartitions returns the names of the partitions that have a readable manifest or checkpoint in target.
 func ListPartitions(ctx context.Context, target location.Location) (names []string, unreadable error) {
-	entries, err := listAllEntries(ctx, target, "")
+	entries, err := listEntriesTwice(ctx, target, "", unfinishedDirectory, finishedDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -86,103 +90,188 @@ func ListPartitions(ctx context.Context, target location.Location) (names []stri
 	return names, unreadable
 }
 
+// pruner is one run of Prune.
+type pruner struct {
+	target    location.Location
+	partition string
+	options   PruneOptions
+	result    PruneResult
+	// locationTime is zero until getAge has read the location's clock.
+	locationTime time.Time
+	// protected has the files of each kept manifest and checkpoint, and the run directory of each checkpoint. released has
+	// the files of each expired backup, and the run directory of each finished one. protected takes precedence.
+	protected, released map[string]bool
+	// isRead has the names of the finished manifests that have been added to either.
+	isRead map[string]bool
+	// damage has an error for each kept backup that is not intact.
+	damage error
+}
+
 // Prune deletes the old backups of partition, and then the files that nothing needs. It deletes nothing while it cannot
-// read a manifest.
+// read a manifest. If a kept backup is damaged, it returns both a result and an ErrDamaged.
 func Prune(ctx context.Context, target location.Location, partition string, options PruneOptions) (*PruneResult, error) {
-	result := &PruneResult{}
-	expired, err := selectExpired(ctx, target, partition, options, result)
+	p := &pruner{
+		target: target, partition: partition, options: options,
+		protected: map[string]bool{}, released: map[string]bool{}, isRead: map[string]bool{},
+	}
+	expired, err := p.selectExpired(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("partition %q was not pruned: %w", partition, err)
 	}
-	deleteObject := func(object location.Object) error {
-		if result.FreedBytes += uint64(object.SizeBytes); options.IsDryRun {
-			return nil
-		}
-		return target.DeleteObject(ctx, object.Name)
-	}
 	for _, entry := range expired {
-		if err := deleteObject(entry.Object); err != nil {
+		if err := p.deleteObject(ctx, entry.Object); err != nil {
 			return nil, err
 		}
 	}
 	files, err := target.ListObjects(ctx, filesDirectory+"/"+formatPartitionKey(partition))
-	if err != nil {
-		return nil, err
-	}
 	if !options.IsDryRun {
 		expired = nil // A run can have saved its checkpoint again.
 	}
-	isProtected, err := readProtectedNames(ctx, target, partition, expired)
-	for _, file := range files {
-		if err == nil && !isProtected[file.Name] && !isProtected[path.Dir(file.Name)] {
-			err = deleteObject(file)
-		}
+	if err == nil {
+		err = p.protectListedRuns(ctx, expired)
 	}
-	return result, err
+	if err == nil {
+		err = p.protectUnlistedRuns(ctx, files, expired)
+	}
+	if err == nil {
+		err = p.deleteFiles(ctx, files)
+	}
+	return &p.result, errors.Join(err, p.damage)
 }
 
-// selectExpired returns the manifests and checkpoints to delete, and adds the former to result.
-func selectExpired(
-	ctx context.Context, target location.Location, partition string, options PruneOptions, result *PruneResult,
-) (expired []Entry, _ error) {
-	entries, err := listAllEntries(ctx, target, partition)
+func (p *pruner) deleteObject(ctx context.Context, object location.Object) error {
+	if p.result.FreedBytes += uint64(object.SizeBytes); p.options.IsDryRun {
+		return nil
+	}
+	return p.target.DeleteObject(ctx, object.Name)
+}
+
+func (p *pruner) isProtected(fileName string) bool {
+	return p.protected[fileName] || p.protected[path.Dir(fileName)]
+}
+
+// addManifest adds the files of manifest to names, which is p.protected or p.released.
+func (p *pruner) addManifest(names map[string]bool, entry Entry, manifest *Manifest) {
+	for file := range iterateFiles(manifest.Ranges) {
+		names[formatFileName(p.partition, file)] = true
+	}
+	if directory := formatRunDirectory(p.partition, entry.ID); entry.isFinished() {
+		p.released[directory], p.isRead[entry.Name] = true, true
+	} else {
+		p.protected[directory] = true
+	}
+}
+
+// selectExpired returns the manifests and checkpoints to delete, and adds the former to the result.
+func (p *pruner) selectExpired(ctx context.Context) (expired []Entry, _ error) {
+	entries, err := listEntriesTwice(ctx, p.target, p.partition, unfinishedDirectory, finishedDirectory)
 	if err != nil {
 		return nil, err
 	}
 	slices.Reverse(entries)
-	newerCounts, newestIDs := map[string]int{}, map[string]string{}
-	err = VisitManifests(ctx, target, entries, func(entry Entry, manifest *Manifest, err error) error {
-		clusterID, age := manifest.GetClusterId(), time.Since(entry.ModifiedAt)
+	keptCount, checker := max(p.options.KeptCount, 1), &fileChecker{source: p.target, partition: p.partition}
+	hasSurplus := len(entries) > keptCount && entries[keptCount].isFinished()
+	intactCounts, newestIDs := map[string]int{}, map[string]string{}
+	err = VisitManifests(ctx, p.target, entries, func(entry Entry, manifest *Manifest, err error) error {
+		clusterID, isExpired := manifest.GetClusterId(), false
 		switch {
-		case !entry.isFinished() && age > resumableLifetime:
-			expired = append(expired, entry)
-		case err != nil:
-			return err
 		case !entry.isFinished():
-			if age > checkpointLifetime && entry.ID <= newestIDs[clusterID] {
-				expired = append(expired, entry)
+			isExpired, err = p.isCheckpointExpired(ctx, entry, entry.ID <= newestIDs[clusterID], err)
+		case err != nil:
+		case intactCounts[clusterID] >= keptCount:
+			isExpired, err = p.isBackupExpired(ctx, entry, manifest)
+		case hasSurplus:
+			if err = classifyDamage(ctx, p.target, manifest, checker.checkRanges(ctx, manifest.Ranges...)); err == nil {
+				intactCounts[clusterID]++
+			} else if errors.Is(err, ErrDamaged) {
+				p.damage, err = errors.Join(p.damage,
+					fmt.Errorf("backup %s of partition %q does not count towards --keep: %w", entry.ID, p.partition, err)), nil
+			} else if errors.Is(err, ErrPruned) {
+				err = nil
 			}
-		default:
+		}
+		if err != nil {
+			return err
+		}
+		if entry.isFinished() {
 			newestIDs[clusterID] = max(newestIDs[clusterID], entry.ID)
-			if newerCounts[clusterID] >= max(options.KeptCount, 1) && time.Since(time.UnixMilli(manifest.StartedUnixMs)) >= options.KeptAge {
-				for _, backedUp := range manifest.Ranges {
-					backedUp.Files = nil
-				}
-				expired, result.Deleted = append(expired, entry), append(result.Deleted, manifest)
-			}
-			newerCounts[clusterID]++
+		}
+		if !isExpired {
+			p.addManifest(p.protected, entry, manifest)
+		} else if expired = append(expired, entry); entry.isFinished() {
+			p.releaseBackup(entry, manifest)
 		}
 		return nil
 	})
 	return expired, err
 }
 
-// readProtectedNames returns the files of all manifests and checkpoints but ignored, and the directories of the runs.
-func readProtectedNames(ctx context.Context, target location.Location, partition string, ignored []Entry) (map[string]bool, error) {
-	isProtected := map[string]bool{}
+func (p *pruner) releaseBackup(entry Entry, manifest *Manifest) {
+	p.addManifest(p.released, entry, manifest)
+	for _, backedUp := range manifest.Ranges {
+		backedUp.Files = nil
+	}
+	p.result.Deleted = append(p.result.Deleted, manifest)
+}
+
+// isCheckpointExpired returns readError unless the checkpoint is too old to be resumed. An expired checkpoint releases no
+// file, because a step of the location's clock can make that of a running backup look old.
+func (p *pruner) isCheckpointExpired(ctx context.Context, entry Entry, hasLaterBackup bool, readError error) (bool, error) {
+	age, err := p.getAge(ctx, entry.Object)
+	if err != nil || age > resumableLifetime {
+		return err == nil, err
+	}
+	return hasLaterBackup && age > checkpointLifetime, readError
+}
+
+func (p *pruner) isBackupExpired(ctx context.Context, entry Entry, manifest *Manifest) (bool, error) {
+	if p.options.KeptAge == 0 {
+		return true, nil
+	}
+	age, err := p.getAge(ctx, entry.Object)
+	return min(age, time.Since(time.UnixMilli(manifest.StartedUnixMs))) >= p.options.KeptAge, err
+}
+
+// protectEntries protects the files of entries, except for those of ignored.
+func (p *pruner) protectEntries(ctx context.Context, entries, ignored []Entry) error {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return p.isRead[entry.Name] || containsEntry(ignored, entry) })
+	return VisitManifests(ctx, p.target, entries, func(entry Entry, manifest *Manifest, err error) error {
+		if err == nil {
+			p.addManifest(p.protected, entry, manifest)
+		}
+		return err
+	})
+}
+
+// protectListedRuns reads the manifests and checkpoints until two consecutive listings of them are equal.
+func (p *pruner) protectListedRuns(ctx context.Context, ignored []Entry) error {
 	var previous []Entry
 	for isFirst := true; ; isFirst = false {
-		entries, err := listAllEntries(ctx, target, partition)
+		entries, err := listAllEntries(ctx, p.target, p.partition)
 		if err != nil || !isFirst && slices.EqualFunc(entries, previous, func(a, b Entry) bool { return a.Name == b.Name }) {
-			return isProtected, err
-		}
-		previous = slices.Clone(entries)
-		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return containsEntry(ignored, entry) })
-		err = VisitManifests(ctx, target, entries, func(entry Entry, manifest *Manifest, err error) error {
-			if !entry.isFinished() {
-				isProtected[formatRunDirectory(partition, entry.ID)] = true
-			}
-			for _, backedUp := range manifest.GetRanges() {
-				for _, file := range backedUp.Files {
-					if file.File != nil {
-						isProtected[formatFileName(partition, file)] = true
-					}
-				}
-			}
 			return err
-		})
-		if err != nil {
-			return nil, err
+		}
+		if err := p.protectEntries(ctx, entries, ignored); err != nil {
+			return err
+		}
+		previous = entries
+	}
+}
+
+// protectUnlistedRuns reads by name the checkpoint and the manifest of each run that wrote one of files that no manifest
+// accounts for. That finds those which every listing has omitted.
+func (p *pruner) protectUnlistedRuns(ctx context.Context, files []location.Object, ignored []Entry) error {
+	var entries []Entry
+	for _, file := range files {
+		directory := path.Dir(file.Name)
+		id := path.Base(directory)
+		if p.isProtected(file.Name) || p.released[file.Name] || p.released[directory] || !idPattern.MatchString(id) ||
+			len(entries) > 0 && entries[len(entries)-1].ID == id {
+			continue
+		}
+		for _, manifestDirectory := range []string{unfinishedDirectory, finishedDirectory} {
+			entries = append(entries, Entry{Object: location.Object{Name: formatManifestName(manifestDirectory, p.partition, id)}, ID: id})
 		}
 	}
+	return p.protectEntries(ctx, entries, ignored)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,11 +49,15 @@ type steppedLocation struct {
 	callCount, crashAt int
 	// isRunning is the latest value of waiting. Only the scheduler uses it.
 	isRunning bool
+	// mutex makes the concurrent calls of the process separate steps.
+	mutex sync.Mutex
 }
 
 var errCrashed = errors.New("the process has crashed")
 
 func (s *steppedLocation) runStep(call func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.waiting <- true
 	<-s.resumed
 	if s.callCount++; s.callCount >= s.crashAt {
@@ -87,7 +92,7 @@ func checkListedBackups(t *testing.T, target location.Location) (clusterIDs []st
 	requireNoError(t, err)
 	err = VisitBackups(t.Context(), target, Selection{}, func(_ Entry, manifest *Manifest, err error) error {
 		clusterIDs = append(clusterIDs, manifest.GetClusterId())
-		return errors.Join(err, sizes.checkFiles(testPartition, manifest.GetRanges()...))
+		return errors.Join(err, sizes.checkFiles(t.Context(), target, testPartition, manifest.GetRanges()...))
 	})
 	return clusterIDs, err
 }
@@ -205,8 +210,16 @@ func TestPruneDeletesOnlyWhatHasExpired(t *testing.T) {
 	requirePruned(PruneOptions{KeptCount: 1, KeptAge: time.Hour}, 0, "4 backups, 2 checkpoints, 6 files")
 	requirePruned(PruneOptions{KeptCount: 1, IsDryRun: true}, 2*resumableLifetime, "4 backups, 2 checkpoints, 6 files")
 	requirePruned(PruneOptions{KeptCount: 3}, 0, "3 backups, 2 checkpoints, 6 files")
-	requirePruned(PruneOptions{KeptCount: 1}, 2*checkpointLifetime, "1 backups, 1 checkpoints, 3 files")
-	requirePruned(PruneOptions{KeptCount: 1}, 2*resumableLifetime, "1 backups, 0 checkpoints, 2 files")
+	requirePruned(PruneOptions{KeptCount: 1}, 2*checkpointLifetime, "1 backups, 1 checkpoints, 4 files")
+	countObjects("unreferenced/*/*", orphanLifetime-time.Hour)
+	requirePruned(PruneOptions{KeptCount: 1}, 2*checkpointLifetime, "1 backups, 1 checkpoints, 4 files")
+	countObjects("unreferenced/*/*", orphanLifetime+time.Hour)
+	requirePruned(PruneOptions{KeptCount: 1}, 2*resumableLifetime, "1 backups, 0 checkpoints, 3 files")
+	countObjects("unreferenced/*/*", orphanLifetime+time.Hour)
+	requirePruned(PruneOptions{KeptCount: 1}, 0, "1 backups, 0 checkpoints, 2 files")
+	if listCount := countObjects("unreferenced/*/*", 0); listCount != 0 {
+		t.Errorf("the location has %d orphan lists, expected none", listCount)
+	}
 
 	manifest, err := addBackup(t, target, "", true)
 	requireNoError(t, errors.Join(err, os.Truncate(filepath.Join(directory, formatManifestName(finishedDirectory, testPartition, manifest.Id)), 30)))

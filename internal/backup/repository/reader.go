@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"runtime"
 	"slices"
@@ -60,8 +59,8 @@ func OpenReader(ctx context.Context, source location.Location, manifest *Manifes
 		return nil, err
 	}
 	reader := &Reader{source: source, manifest: manifest}
-	if err := sizes.checkFiles(manifest.Partition, manifest.Ranges...); err != nil {
-		return nil, reader.classifyMissingFile(ctx, err)
+	if err := sizes.checkFiles(ctx, source, manifest.Partition, manifest.Ranges...); err != nil {
+		return nil, classifyDamage(ctx, source, manifest, err)
 	}
 	for _, backedUp := range manifest.Ranges {
 		for _, file := range backedUp.Files {
@@ -114,33 +113,18 @@ func (r *Reader) Close() error {
 	return r.sortedChanges.Close()
 }
 
-// classifyMissingFile returns damage unless the manifest is gone too. Prune deletes that before the files.
-func (r *Reader) classifyMissingFile(ctx context.Context, damage error) error {
-	name := formatManifestName(finishedDirectory, r.manifest.Partition, r.manifest.Id)
-	if err := r.source.ReadObject(ctx, name, io.Discard); errors.Is(err, fs.ErrNotExist) {
-		return ErrPruned
-	}
-	return damage
-}
-
 // readFile returns content that matches the file's checksum, or nil if there is no file.
-func (r *Reader) readFile(ctx context.Context, file *clusterpb.BackupFile) (*move.Buffer, error) {
+func (r *Reader) readFile(ctx context.Context, file *clusterpb.BackupFile) (content *move.Buffer, _ error) {
 	if file.File == nil {
 		return nil, nil
 	}
-	name, content := formatFileName(r.manifest.Partition, file), &move.Buffer{}
-	err := r.source.ReadObject(ctx, name, &limitedWriter{content, MaxFileBytes})
-	if errors.Is(err, fs.ErrNotExist) {
-		err = r.classifyMissingFile(ctx, newDamageError("file %s is missing", name))
-	} else if err == nil {
-		err = checkFileSize(name, content.Size(), file.File)
-	}
-	if actual := content.DescribeFile().FormatChecksum(); err == nil && actual != file.File.FormatChecksum() {
-		err = newDamageError("file %s does not match its checksum", name)
-	}
-	if err != nil {
+	if err := readCheckedFile(ctx, r.source, r.manifest.Partition, file, func() fileSink {
 		content.Release()
-		return nil, err
+		content = &move.Buffer{}
+		return content
+	}); err != nil {
+		content.Release()
+		return nil, classifyDamage(ctx, r.source, r.manifest, err)
 	}
 	return content, nil
 }

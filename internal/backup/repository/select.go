@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"io/fs"
 
 	"github.com/porchester-graph/bulkmover/internal/backup/location"
 )
@@ -18,19 +18,35 @@ type Selection struct {
 }
 
 // VisitBackups is VisitManifests for the finished backups that match selection, those of each partition oldest first. A
-// manifest that cannot be read matches any version.
+// manifest that cannot be read matches any version. visit returns ErrPruned for a backup that it found deleted. A deleted
+// backup has a successor, so VisitBackups then also visits those that have been finished meanwhile.
 func VisitBackups(ctx context.Context, source location.Location, selection Selection, visit func(Entry, *Manifest, error) error) error {
-	entries, err := ListBackups(ctx, source, selection.Partition)
-	if err != nil {
-		return err
-	}
-	entries = slices.DeleteFunc(entries, func(entry Entry) bool { return cmp.Or(selection.ID, entry.ID) != entry.ID })
-	return VisitManifests(ctx, source, entries, func(entry Entry, manifest *Manifest, err error) error {
-		if err == nil && selection.Version != nil && GetSummary(manifest).Version != *selection.Version {
-			return nil
+	isVisited := map[string]bool{}
+	for isListingCurrent := false; !isListingCurrent; {
+		entries, err := ListBackups(ctx, source, selection.Partition)
+		if err != nil {
+			return err
 		}
-		return visit(entry, manifest, err)
-	})
+		isListingCurrent = true
+		for _, entry := range entries {
+			if isVisited[entry.Name] || cmp.Or(selection.ID, entry.ID) != entry.ID {
+				continue
+			}
+			isVisited[entry.Name] = true
+			manifest, err := ReadManifest(ctx, source, entry)
+			if errors.Is(err, fs.ErrNotExist) {
+				err = ErrPruned
+			} else if err != nil || selection.Version == nil || GetSummary(manifest).Version == *selection.Version {
+				err = visit(entry, manifest, err)
+			}
+			if errors.Is(err, ErrPruned) {
+				isListingCurrent = false
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // NewNotFoundError returns the error for a selection that no backup in source matches.
@@ -49,7 +65,8 @@ func (s Selection) NewNotFoundError(source location.Location) error {
 }
 
 // FindBackup returns the newest backup that matches selection. It fails if the matches are of several partitions or
-// clusters. It never falls back to an older backup because the newest is unreadable, unless selection names a version.
+// clusters. It never falls back to an older backup because the newest is unreadable, unless that is damaged and
+// selection names a version.
 func FindBackup(ctx context.Context, source location.Location, selection Selection) (newest *Manifest, _ error) {
 	var unreadable error
 	var partitionKey string
@@ -62,7 +79,7 @@ func FindBackup(ctx context.Context, source location.Location, selection Selecti
 		case newest != nil && newest.ClusterId != manifest.ClusterId:
 			return fmt.Errorf("%s has backups of partition %q from the clusters %q and %q; select one with --backup",
 				source, manifest.Partition, newest.ClusterId, manifest.ClusterId)
-		default:
+		case manifest.Id > newest.GetId():
 			newest, unreadable = manifest, nil
 		}
 		return nil
@@ -70,7 +87,7 @@ func FindBackup(ctx context.Context, source location.Location, selection Selecti
 	switch {
 	case err != nil:
 		return nil, err
-	case unreadable != nil && (newest == nil || selection.Version == nil):
+	case unreadable != nil && (newest == nil || selection.Version == nil || !errors.Is(unreadable, ErrDamaged)):
 		return nil, unreadable
 	case newest == nil:
 		return nil, selection.NewNotFoundError(source)

@@ -23,6 +23,7 @@ import (
 type Run struct {
 	target       location.Location
 	header       *Manifest
+	checker      *fileChecker
 	writtenBytes atomic.Uint64
 	// hasCheckpoint is true once the run has stored one. savedAt is when it last began to.
 	hasCheckpoint bool
@@ -33,7 +34,10 @@ type Run struct {
 // every MaxCheckpointInterval. clusterID is empty unless the records are read from a cluster.
 func NewRun(target location.Location, partition, clusterID string) *Run {
 	now := time.Now()
-	return &Run{target: target, header: &Manifest{Id: newID(now), Partition: partition, ClusterId: clusterID, StartedUnixMs: now.UnixMilli()}}
+	return &Run{
+		target: target, checker: &fileChecker{source: target, partition: partition},
+		header: &Manifest{Id: newID(now), Partition: partition, ClusterId: clusterID, StartedUnixMs: now.UnixMilli()},
+	}
 }
 
 // GetWrittenBytes returns the size of all objects that the run has written.
@@ -54,7 +58,12 @@ func (r *Run) PutFile(ctx context.Context, file *clusterpb.File, content io.Read
 	if file.Size > MaxFileBytes {
 		return fmt.Errorf("a file has %d bytes; the limit is %d", file.Size, MaxFileBytes)
 	}
-	return r.putObject(ctx, formatFileName(r.header.Partition, r.DescribeFile(file, nil, nil)), content, int64(file.Size))
+	name := formatFileName(r.header.Partition, r.DescribeFile(file, nil, nil))
+	err := r.putObject(ctx, name, content, int64(file.Size))
+	if err == nil {
+		r.checker.results.Store(name, nil)
+	}
+	return err
 }
 
 func (r *Run) putObject(ctx context.Context, name string, content io.ReaderAt, sizeBytes int64) error {
@@ -101,11 +110,15 @@ func (r *Run) renewProtection(startedAt time.Time) error {
 	return nil
 }
 
-// Finish makes the backup visible. ranges must be complete, and cover every key.
+// Finish makes the backup visible. ranges must be complete, and cover every key. It fails unless the files of earlier runs
+// are intact.
 func (r *Run) Finish(ctx context.Context, atomicPrefix *messagepb.AtomicPrefix, ranges []*clusterpb.BackupRange) (*Manifest, error) {
+	if err := r.checker.checkRanges(ctx, ranges...); err != nil {
+		return nil, err
+	}
 	sizes, err := listFileSizes(ctx, r.target, r.header.Partition)
 	if err == nil {
-		err = errors.Join(sizes.checkFiles(r.header.Partition, ranges...), r.renewProtection(r.savedAt))
+		err = errors.Join(sizes.checkFiles(ctx, r.target, r.header.Partition, ranges...), r.renewProtection(r.savedAt))
 	}
 	if err != nil {
 		return nil, err
@@ -157,6 +170,11 @@ func (w *Writer) renewCheckpoint(ctx context.Context) error {
 	defer w.mutex.Unlock()
 	if time.Since(w.run.savedAt) < MaxCheckpointInterval {
 		return nil
+	}
+	if w.run.savedAt.IsZero() {
+		if err := w.run.orderAfterEarlierRuns(ctx); err != nil {
+			return err
+		}
 	}
 	w.run.hasCheckpoint = false
 	return w.run.SaveCheckpoint(ctx, nil)
