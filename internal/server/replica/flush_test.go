@@ -88,3 +88,33 @@ func TestLogOfReplicaThatCannotFlushIsBounded(t *testing.T) {
 		})
 	}
 }
+
+func TestNewStoreIsNoLateFlush(t *testing.T) {
+	r, _ := newTestReplica(t, newVoters(3))
+	r.config.LogRetentionBytes = 64 << 10
+	replaceMoves(t, r)
+	s, truncator := newSteppedLoop(t, r), &truncator{replica: r}
+	createPartition := func(id uint64, name string) {
+		s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
+			CreatePartition: &clusterpb.CreatePartition{Id: id, Partition: name},
+		}})
+	}
+	stepUntilFlushEnds := func() {
+		for requireNoError(t, truncator.step(t.Context())); truncator.flushDone != nil; {
+			truncator.flushStores(t.Context())
+		}
+	}
+	createPartition(1, "first")
+	s.commitAsFollower(&clusterpb.Command{Kind: &clusterpb.Command_Write{Write: &clusterpb.Write{
+		Partition: "first", Mutations: []*bulkmoverpb.Mutation{{Key: []byte("key"), Value: make([]byte, r.config.LogRetentionBytes)}},
+	}}})
+	// No peer has flushed, so the replica keeps its truncation point.
+	stepUntilFlushEnds()
+	createPartition(2, "second")
+	if durableIndex := r.GetStatus().DurableIndex; len(truncator.points) != 1 || durableIndex >= truncator.latest.index {
+		t.Fatalf("the durable index %d is not below one truncation point: %v", durableIndex, truncator.points)
+	}
+	if stepUntilFlushEnds(); r.unflushed.Load() != nil {
+		t.Error("the replica counts a flush as outstanding although none is running or has failed")
+	}
+}

@@ -169,7 +169,7 @@ type Replica struct {
 	unappendedTerm atomic.Uint64
 	// syncTimer times the append worker's synced writes of entries.
 	syncTimer leadership.Stopwatch
-	// unflushed is a truncation point that the stores are not durable through, or nil. It stays until they are.
+	// unflushed is a truncation point whose flush is running or has failed, or nil.
 	unflushed  atomic.Pointer[flushRequest]
 	succession succession
 	activity   notify.Activity
