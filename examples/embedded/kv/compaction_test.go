@@ -20,7 +20,8 @@ func requireExit(t *testing.T, run func(), expectedTexts ...string) {
 	const childVariable = "KV_TEST_IS_CHILD"
 	if os.Getenv(childVariable) != "" {
 		run()
-		return
+		// The rest of the test would fail for another reason, and so hide that the injection has missed.
+		t.Skip("the process has not exited")
 	}
 	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
