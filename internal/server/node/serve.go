@@ -5,11 +5,9 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
@@ -23,8 +21,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
-
-const healthInterval = 200 * time.Millisecond
 
 // newPeerServer returns the server of other nodes' calls. They count against no limit of the clients, so no
 // client can cause their refusal.
@@ -45,7 +41,7 @@ func (n *node) registerPeerServices(server *grpc.Server, recorder *tokenHoldingR
 	n.replica.RegisterRaftReceiver(server)
 }
 
-func (n *node) newClientServer(config transport.Config, healthServer *health.Server, recorder *tokenHoldingRecorder) *grpc.Server {
+func (n *node) newClientServer(config transport.Config, healthServer *healthService, recorder *tokenHoldingRecorder) *grpc.Server {
 	server := transport.NewClientServer(config, grpc.WaitForHandlers(true),
 		grpc.ChainUnaryInterceptor(audit.Intercept, n.interceptAcceptRestore, (&snapshotRouter{node: n}).routeSnapshotCall,
 			n.pool.NewForwarder(n.waitForOtherLeader), n.requests.intercept, n.admitUnaryCall))
@@ -76,9 +72,7 @@ func (n *node) serve(
 ) error {
 	// Both servers have the peer services, and must share the tokens.
 	recorder := &tokenHoldingRecorder{RecorderServer: control.RecorderServer{Service: n.control}, replica: n.replica}
-	healthServer := health.NewServer()
-	// The default is SERVING, which a probe could see before publishHealth runs.
-	healthServer.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	healthServer := newHealthService()
 	serverForClients, serverForPeers :=
 		n.newClientServer(transportConfig, healthServer, recorder), n.newPeerServer(transportConfig, recorder)
 	clientListener, peerListener, bulkListener := sharedport.SplitListener(n.connections.WrapListener(listener))
@@ -113,7 +107,7 @@ func (n *node) serve(
 	background.Go(func() { n.enforceMemoryLimit(ctx) })
 	background.Go(func() { n.tuneCache(ctx) })
 	background.Go(func() { tuneCores(ctx) })
-	background.Go(func() { n.publishHealth(ctx, healthServer) })
+	background.Go(func() { healthServer.publishReadiness(ctx, n.replica.CheckReady) })
 	if n.control != nil {
 		background.Go(func() { n.control.Run(ctx) })
 	} else {
@@ -148,15 +142,4 @@ func (n *node) serve(
 	}
 	n.logger.Info("node stopped")
 	return nil
-}
-
-func (n *node) publishHealth(ctx context.Context, server *health.Server) {
-	_ = notify.RunPeriodically(ctx, healthInterval, func() error {
-		status := grpc_health_v1.HealthCheckResponse_SERVING
-		if n.replica.CheckReady() != nil {
-			status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
-		}
-		server.SetServingStatus("", status)
-		return nil
-	})
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -27,39 +26,6 @@ const (
 	exchangeInterval = 200 * time.Millisecond
 	exchangeTimeout  = time.Second
 )
-
-// peer is the result of the status exchanges with one other member.
-type peer struct {
-	// status is the latest answer; nil until there is one.
-	status     *clusterpb.ReplicaStatus
-	answeredAt time.Time
-	// failingSince is the end of the first exchange that has failed since; zero if none has.
-	failingSince time.Time
-	// isLive is true if the latest exchange was answered, and hasEnded once any exchange has ended.
-	isLive, hasEnded bool
-	isExchanging     bool
-	// isCaughtUp is true if the latest answer had applied, in every store, what this replica had
-	// applied one exchange earlier.
-	isCaughtUp bool
-	// isCatalogCurrent is isCaughtUp without regard to the stores.
-	isCatalogCurrent bool
-	// previousIndex is this replica's applied index when the previous exchange began.
-	previousIndex uint64
-	// earlierIndex is the peer's applied index in the answer before the latest.
-	earlierIndex uint64
-	lastError    string
-	// roundTrip is the duration of the latest exchange that has ended, and startedAt the start of the latest.
-	roundTrip time.Duration
-	startedAt time.Time
-}
-
-// getRoundTrip returns the duration of the latest exchange, or the age of the one in progress if that is more.
-func (p peer) getRoundTrip(now time.Time) time.Duration {
-	if p.isExchanging {
-		return max(p.roundTrip, now.Sub(p.startedAt))
-	}
-	return p.roundTrip
-}
 
 // peerSet is what a replica knows of its group outside the log: each member's address and status,
 // and the acknowledged states that expose an old disk.
@@ -87,6 +53,8 @@ type peerSet struct {
 	// addresses also keeps the nodes that have left members, because the local log can be behind.
 	addresses map[uint64]clusterpb.PeerAddress
 	peers     map[uint64]*peer
+	// appliedIndex is this replica's applied index at the latest step of run.
+	appliedIndex uint64
 }
 
 func newPeerSet(config Config, metadata *clusterpb.ReplicaMetadata, proof admission.Proof) *peerSet {
@@ -169,13 +137,14 @@ func (p *peerSet) getAddress(nodeID uint64) clusterpb.PeerAddress {
 }
 
 // getPeer returns the state of the exchanges with nodeID.
-func (p *peerSet) getPeer(nodeID uint64) peer {
+func (p *peerSet) getPeer(nodeID uint64) (result peer) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if known := p.peers[nodeID]; known != nil {
-		return *known
+		result = *known
+		result.expireProgress(time.Now())
 	}
-	return peer{}
+	return result
 }
 
 // getStatus returns the latest status of member's replica if it is live, and otherwise nil.
@@ -200,10 +169,10 @@ func (p *peerSet) isLagging(nodeID, storeID uint64) bool {
 	return known.isLive && slices.Contains(known.status.LaggingStoreIds, storeID)
 }
 
-// hasCaughtUpWith reports whether nodeID is live, and index reaches what it had applied one exchange ago.
+// hasCaughtUpWith reports whether nodeID's answer is recent, and index reaches what it had applied one exchange ago.
 func (p *peerSet) hasCaughtUpWith(nodeID, index uint64) bool {
 	known := p.getPeer(nodeID)
-	return known.isLive && index >= known.earlierIndex
+	return known.isRecent && index >= known.earlierIndex
 }
 
 // findCurrentCopy returns a live member whose copy of a store is not lagging, or 0.
@@ -226,8 +195,8 @@ func (p *peerSet) run(ctx context.Context, getStatus func() *clusterpb.ReplicaSt
 		own := getStatus()
 		for _, node := range p.listOtherNodes() {
 			p.mutex.Lock()
-			if p.peers[node.Id] == nil {
-				p.peers[node.Id] = &peer{previousIndex: own.AppliedIndex}
+			if p.appliedIndex = own.AppliedIndex; p.peers[node.Id] == nil {
+				p.peers[node.Id] = &peer{}
 			}
 			if known := p.peers[node.Id]; !known.isExchanging {
 				known.isExchanging, known.startedAt = true, time.Now()
@@ -266,17 +235,16 @@ func (p *peerSet) exchange(
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	known.isLive, known.hasEnded, known.isExchanging = err == nil, true, false
-	known.isCatalogCurrent = err == nil && answer.LeaderNodeId != 0 &&
-		answer.AppliedIndex >= max(known.previousIndex, 1)
-	known.isCaughtUp = known.isCatalogCurrent && len(answer.LaggingStoreIds) == 0 &&
-		answer.Node.GetAppliedIndex() >= known.previousIndex
-	known.previousIndex, known.roundTrip = own.AppliedIndex, time.Since(known.startedAt)
-	if known.failingSince = cmp.Or(known.failingSince, time.Now()); err == nil {
-		known.failingSince = time.Time{}
-		known.earlierIndex = cmp.Or(known.status, answer).AppliedIndex
-		known.status, known.answeredAt, known.lastError = answer, time.Now(), ""
-	} else if code := status.Code(err); known.lastError != err.Error() &&
+	if err == nil {
+		interval := exchangeInterval
+		if notify.GetActivity(ctx).IsIdle() {
+			interval = notify.IdlePollInterval
+		}
+		known.recordAnswer(answer, own.AppliedIndex, p.appliedIndex, interval, time.Now())
+		return
+	}
+	known.recordFailure(time.Now())
+	if code := status.Code(err); known.lastError != err.Error() &&
 		(code == codes.InvalidArgument || code == codes.FailedPrecondition) {
 		known.lastError = err.Error()
 		p.logger.Error("a peer does not belong to this group", "peer", node.Id, "error", err)

@@ -24,17 +24,26 @@ func (r *Replica) checkReady(own *clusterpb.ReplicaStatus) error {
 		return errors.New("the node is not a voter yet")
 	case r.moves.ContainsOwnedStore(own.LaggingStoreIds):
 		return errors.New("a partition is under repair or waiting for a file")
+	case !catalog.HasMajority(own.Members, r.hasConfirmedTerm):
+		return errors.New("no majority of the group has recently answered in this node's term")
 	case own.LeaderNodeId != r.config.NodeID && !r.hasAppliedRecentEntries(own):
 		return errors.New("the node has not applied the leader's recent entries")
 	}
 	return nil
 }
 
+// hasConfirmedTerm reports whether member is this replica, or has recently answered without a later term. A leader
+// that resumes from a pause does not know yet whether it has been replaced.
+func (r *Replica) hasConfirmedTerm(member *clusterpb.Member) bool {
+	known := r.peers.getPeer(member.NodeId)
+	return member.NodeId == r.config.NodeID || known.isRecent && known.status.Term <= r.GetLeadership().Term
+}
+
 // hasAppliedRecentEntries reports whether the catalog and every owned store have applied what the leader had one
 // exchange ago.
 func (r *Replica) hasAppliedRecentEntries(own *clusterpb.ReplicaStatus) bool {
 	leader := r.peers.getPeer(own.LeaderNodeId)
-	if !leader.isLive || own.AppliedIndex < leader.earlierIndex {
+	if !leader.isRecent || own.AppliedIndex < leader.earlierIndex {
 		return false
 	}
 	return own.Node.AppliedIndex >= leader.earlierIndex ||

@@ -66,7 +66,7 @@ func newTestReplica(t *testing.T, members []*clusterpb.Member) (*Replica, *vfs.M
 // setPeerStatus records status as the answer of a live and current node.
 func setPeerStatus(r *Replica, nodeID uint64, status *clusterpb.ReplicaStatus) {
 	status.ReplicaId = getTestReplicaID(nodeID)
-	r.peers.peers[nodeID] = &peer{status: status, isLive: true, isCaughtUp: true}
+	r.peers.peers[nodeID] = &peer{status: status, isLive: true, isRecent: true, isCaughtUp: true, expiresAt: time.Now().Add(time.Hour)}
 }
 
 func TestAcknowledgedStateExposesOldLog(t *testing.T) {
@@ -142,7 +142,7 @@ func TestVoterThatLacksOnlyIncomingPartitionCanLead(t *testing.T) {
 	}
 	canLead := func(isCatalogCurrent bool, laggingID uint64) bool {
 		status := &clusterpb.ReplicaStatus{ReplicaId: getTestReplicaID(2), LaggingStoreIds: []uint64{laggingID}}
-		r.peers.peers[2] = &peer{status: status, isLive: true, isCatalogCurrent: isCatalogCurrent}
+		r.peers.peers[2] = &peer{status: status, isLive: true, isCatalogCurrent: isCatalogCurrent, expiresAt: time.Now().Add(time.Hour)}
 		return r.canLead(newVoters(3)[1])
 	}
 	if actual, expected := [3]bool{canLead(true, incomingID), canLead(true, ownedID), canLead(false, incomingID)},

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"slices"
@@ -305,14 +306,21 @@ func (c *testCluster) checkReadiness(id uint64) error {
 		"node %d is %v (error: %v)", id, response.GetStatus(), err)
 }
 
-// waitUntilCurrent waits until every member of group is a ready voter that holds every partition.
+// waitUntilCurrent waits until every member of group is a ready voter that holds every partition, and has applied
+// what the group had committed before the call. The leader's report alone is no barrier: it can be an exchange old.
 func (c *testCluster) waitUntilCurrent(group uint64) {
 	c.t.Helper()
+	requiredIndex := uint64(math.MaxUint64)
 	c.waitUntil(func() error {
-		for _, node := range c.getGroupStatus(group).Nodes {
+		status := c.getGroupStatus(group)
+		requiredIndex = min(requiredIndex, status.CommittedIndex) // An accepted restore can lower the index.
+		for _, node := range status.Nodes {
 			if err := errors.Join(checkCondition(node.Voter && node.Current, "not a current voter: %v", node),
 				c.checkReadiness(node.Id)); err != nil {
 				return err
+			}
+			if own := c.getReplicaStatus(node.Id).Node; own.AppliedIndex < requiredIndex || own.LaggingPartitionCount > 0 {
+				return fmt.Errorf("node %d has not applied index %d in every store: %v", node.Id, requiredIndex, own)
 			}
 		}
 		return nil
