@@ -64,7 +64,7 @@ type Storage interface {
 // SupersedingStorage is a Storage that can keep a store while a repair copies it again in full. Each ID has at most
 // one superseded store, which OpenStore and RemoveStore ignore, and ListStores includes.
 //
-// In any other Storage, such a repair fills a store with another ID, which then stays in use. Such a host must reach a
+// In any other Storage, such a repair or a split fills a store with another ID, which stays in use. Such a host must reach a
 // partition's records through its Store, and not through the ID in the catalog.
 type SupersedingStorage interface {
 	// SupersedeStore makes store id, which is closed and may not exist, the superseded one, atomically and durably.

@@ -37,9 +37,8 @@ func (c *StoreReplica) supersedeStore() error {
 	c.supersededMutex.Lock()
 	defer c.supersededMutex.Unlock()
 	config, store := &c.replica.config, c.getOpenStore()
-	wasComplete := store != nil && store.GetState().AppliedIndex > 0
-	isPartial := store != nil && !wasComplete && store.GetState().Repair != nil
-	if wasComplete {
+	isPartial := isPartialStore(store)
+	if isCompleteStore(store) {
 		if err := c.removeSupersededLocked(); err != nil {
 			return err
 		}
@@ -51,6 +50,14 @@ func (c *StoreReplica) supersedeStore() error {
 	}
 	// A call that fails may have taken effect.
 	return errors.Join(storage.SupersedeStore(c.id), c.findSuperseded())
+}
+
+// isCompleteStore reports whether store, which may be nil, has been exact at a log index.
+func isCompleteStore(store Store) bool { return store != nil && store.GetState().AppliedIndex > 0 }
+
+// isPartialStore reports whether store, which may be nil, is an unfinished full copy.
+func isPartialStore(store Store) bool {
+	return store != nil && !isCompleteStore(store) && store.GetState().Repair != nil
 }
 
 // findSuperseded sets hasSuperseded from the storage.

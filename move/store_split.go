@@ -57,7 +57,7 @@ func (r *Replica) getCloneMutex(id uint64) *sync.Mutex {
 }
 
 func (r *Replica) removeClone(id uint64) error {
-	storage, canSplit := r.config.Storage.(SplittingStorage)
+	storage, canSplit := r.getSplittingStorage()
 	if !canSplit {
 		return nil
 	}
@@ -104,7 +104,7 @@ func (c *StoreReplica) cloneForSplitOffStores(store Store, splitIndex uint64) er
 	if len(ids) == 0 || len(state.Coverage) == 0 {
 		return nil
 	}
-	storage, canSplit := c.replica.config.Storage.(SplittingStorage)
+	storage, canSplit := c.replica.getSplittingStorage()
 	if !canSplit {
 		return errCannotSplit
 	}
@@ -145,7 +145,7 @@ func (c *StoreReplica) listAncestors() (ancestors []*clusterpb.SplitHistory_Ance
 
 // useClone installs the copy's clone, if there is one, or removes it if the copy has a better store.
 func (c *StoreReplica) useClone() (err error) {
-	storage, canSplit := c.replica.config.Storage.(SplittingStorage)
+	storage, canSplit := c.replica.getSplittingStorage()
 	ancestors, mutex := c.listAncestors(), c.replica.getCloneMutex(c.id)
 	mutex.Lock()
 	defer mutex.Unlock()
@@ -156,7 +156,12 @@ func (c *StoreReplica) useClone() (err error) {
 	if hasClone, err := storage.HasClone(c.id); err != nil || !hasClone {
 		return err
 	}
-	if store := c.getOpenStore(); store != nil && !c.isDamaged.Load() && !storemachine.NeedsClone(store.GetState(), ancestors[0]) {
+	isSlotTaken, err := c.isCloneSlotTaken()
+	if err = errors.Join(err, c.findSuperseded()); err != nil {
+		return err
+	}
+	store := c.getOpenStore()
+	if isSlotTaken || store != nil && !c.isDamaged.Load() && !storemachine.NeedsClone(store.GetState(), ancestors[0]) {
 		return storage.RemoveClone(c.ctx, c.id, pacing.Unlimited{})
 	}
 	c.usable.Store(nil)
@@ -171,7 +176,7 @@ func (c *StoreReplica) useClone() (err error) {
 // stepSplitOffStore installs or waits for the clone of a store that has been split off and does not exist here yet. It
 // returns false if the copy must open its store instead.
 func (c *StoreReplica) stepSplitOffStore() (isHandled bool, _ error) {
-	storage, canSplit := c.replica.config.Storage.(SplittingStorage)
+	storage, canSplit := c.replica.getSplittingStorage()
 	ancestors := c.listAncestors()
 	if !canSplit || len(ancestors) == 0 {
 		return false, nil

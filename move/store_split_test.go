@@ -1,6 +1,8 @@
 package move_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -13,14 +15,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // splitLog is a log in which partition "a" is split. Each range is named after its first key.
@@ -28,6 +33,15 @@ type splitLog struct {
 	entries []move.Entry
 	names   []string
 	records map[string]string
+	// hidesSuperseding gives the replica a storage that is no move.SupersedingStorage.
+	hidesSuperseding bool
+}
+
+// plainSplittingStorage can split and merge stores, and cannot supersede them.
+type plainSplittingStorage struct {
+	move.Storage
+	move.SplittingStorage
+	move.MergingStorage
 }
 
 func (l *splitLog) appendCommand(command *clusterpb.Command) {
@@ -81,10 +95,24 @@ func (l *splitLog) replayOn(t *testing.T, fs vfs.FS) {
 	t.Helper()
 	replica, closeReplica := openReplica(t, fs, "/data")
 	defer closeReplica()
+	l.applyTo(t, replica, fs)
+	l.requireRanges(t, replica, fs)
+}
+
+func (l *splitLog) applyTo(t *testing.T, replica *move.Replica, fs vfs.FS) {
+	t.Helper()
+	if config := replica.GetConfig(); l.hidesSuperseding {
+		requireNoError(t, durablefs.CreateDirectory(fs, "/data/stores"))
+		config.Storage = plainSplittingStorage{config.Storage, config.Storage.(storage), config.Storage.(storage)}
+	}
 	initial, err := catalog.NewAtVersion(nil, clusterpb.MaxClusterVersion)
 	requireNoError(t, err)
 	replica.Restore(initial, 0)
 	replica.Apply(l.entries...)
+}
+
+func (l *splitLog) requireRanges(t *testing.T, replica *move.Replica, fs vfs.FS) {
+	t.Helper()
 	records, sum, expectedSum := map[string]string{}, &clusterpb.Summary{}, &clusterpb.Summary{}
 	for _, name := range l.names {
 		_, err := replica.Read(t.Context(), name, math.MaxUint64, func(store move.Store) error {
@@ -146,7 +174,17 @@ func (r *imageRecorder) Lock(name string) (io.Closer, error) {
 
 func TestSplitSurvivesPowerLossAtEverySync(t *testing.T) {
 	t.Parallel()
+	checkSplitAtEverySync(t, newSplitLog())
+}
+
+func TestSplitWithoutSupersedingStorageSurvivesPowerLossAtEverySync(t *testing.T) {
+	t.Parallel()
 	log := newSplitLog()
+	log.hidesSuperseding = true
+	checkSplitAtEverySync(t, log)
+}
+
+func checkSplitAtEverySync(t *testing.T, log *splitLog) {
 	log.appendWrites("acegikmoqs")
 	log.appendSplit("i")
 	log.appendWrites("bijs")
@@ -169,4 +207,28 @@ func TestSplitSurvivesPowerLossAtEverySync(t *testing.T) {
 			log.replayOn(t, image)
 		})
 	}
+}
+
+// A copy opens an empty store if its parent lags for long, and the clone must then replace that.
+func TestCloneReplacesAnEmptyStoreWithoutSupersedingStorage(t *testing.T) {
+	t.Parallel()
+	const upperStoreID = testStoreID + 1
+	log, fs := newSplitLog(), vfs.NewMem()
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
+	log.hidesSuperseding = true
+	log.appendWrites("aciq")
+	log.appendSplit("i")
+	log.appendWrites("bj")
+	replica, closeReplica := openReplica(t, fs, "/data")
+	defer closeReplica()
+	replica.GetConfig().Group = pairGroup{}
+	replica.GetConfig().CallPeer = func(context.Context, transfer.Call) (proto.Message, error) { return nil, errors.ErrUnsupported }
+	empty, err := replica.GetConfig().Storage.OpenStore(upperStoreID)
+	requireNoError(t, err)
+	requireNoError(t, empty.Close())
+	log.applyTo(t, replica, fs)
+	waitUntil(t, "the upper store has applied the log", func() bool {
+		return replica.GetCopy(upperStoreID).HasApplied(uint64(len(log.entries))) && !replica.GetCopy(upperStoreID).IsLagging()
+	})
+	log.requireRanges(t, replica, fs)
 }

@@ -73,7 +73,7 @@ func (v lockedView) Close() {
 }
 
 func (c *StoreReplica) openSupersededView(ctx context.Context) (View, error) {
-	reader, canRead := c.replica.config.Storage.(SupersededReader)
+	reader, canRead := c.replica.getStorage().(SupersededReader)
 	if !canRead || !c.hasSuperseded.Load() {
 		return nil, messagepb.NewUnavailable("this replica has no superseded copy of store %d", c.id)
 	}

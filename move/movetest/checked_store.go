@@ -113,11 +113,17 @@ func (s *checkedStore) applyWrites(writes ...*clusterpb.Write) {
 			expectedResults = append(expectedResults, s.expected.applyWrite(index, write))
 		}
 		results, err := s.store.ApplyWrites(indexed)
-		if err == nil && !slices.Equal(results, expectedResults) {
+		if err == nil && !slices.EqualFunc(results, expectedResults, isSameResult) {
 			failf("ApplyWrites returned %+v, expected %+v", results, expectedResults)
 		}
 		return err
 	})
+}
+
+func isSameResult(a, b storemachine.WriteResult) bool {
+	hasSameBounds := proto.Equal(a.Bounds, b.Bounds)
+	a.Bounds, b.Bounds = nil, nil
+	return hasSameBounds && a == b
 }
 
 func (s *checkedStore) writeRandomly(writeCount int) {

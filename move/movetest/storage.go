@@ -29,6 +29,8 @@ type StorageHost struct {
 var storageChecks = map[string]func(*fixture){
 	"StoresAreSeparate":        checkStoresAreSeparate,
 	"SupersededStoresAreKept":  checkSupersededStoresAreKept,
+	"SplitsKeepEveryRecord":    checkSplitsKeepEveryRecord,
+	"MergesKeepEveryRecord":    checkMergesKeepEveryRecord,
 	"WritesMaintainTheSummary": checkWritesMaintainTheSummary,
 	"FailedMutationsAreAtomic": checkFailedMutationsAreAtomic,
 	"ViewsAreSnapshots":        checkViewsAreSnapshots,
