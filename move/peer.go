@@ -278,7 +278,13 @@ func (s peerService) StageFile(
 	if err := s.config.Storage.CheckSpaceForStaging(request.Priority); err != nil {
 		return err
 	}
-	return s.config.Bulk.StageFile(ctx, request, arrivedBytes)
+	if err := s.config.Bulk.StageFile(ctx, request, arrivedBytes); err != nil {
+		return err
+	}
+	if !s.config.Staging.RecordUse(request.StoreId, request.File) {
+		return messagepb.NewUnavailable("staged file %s of store %d has been removed", request.File.FormatChecksum(), request.StoreId)
+	}
+	return nil
 }
 
 func (s peerService) LimitStagingRate(

@@ -62,6 +62,7 @@ type Bulk interface {
 type Staging interface {
 	Has(storeID uint64, file *clusterpb.File) bool
 	GetPath(storeID uint64, file *clusterpb.File) string
+	RecordUse(storeID uint64, file *clusterpb.File) (isHeld bool)
 	MarkApplied(storeID uint64, file *clusterpb.File)
 	ExpireApplied(storeID uint64, appliedBefore time.Time)
 	Discard(storeID uint64, file *clusterpb.File)

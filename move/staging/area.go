@@ -33,6 +33,9 @@ const (
 	defaultMaxAppliedBytes = 2 << 30
 	appliedRetention       = 20 * time.Second
 
+	// unknownUseCount is the useCount of a file from before a restart.
+	unknownUseCount = 2
+
 	// fileNameFormat has the checksum, the size and the version of the naming scheme.
 	fileNameFormat = "%016x%016x-%d.v1.sst"
 	partialSuffix  = ".partial"
@@ -123,6 +126,9 @@ type stagedFile struct {
 	// verifiedModTime is the modification time at which the checksum matched; zero after a restart.
 	verifiedModTime time.Time
 	isApplied       bool
+	// useCount is the number of RecordUse calls, and usedAt the time of the latest. Above 1, two commands may name the file.
+	useCount int
+	usedAt   time.Time
 	// retainedSince is the time of MarkApplied if isApplied, else that of the last Stage or of Open;
 	// zero for an ingested file that Open found.
 	retainedSince time.Time
@@ -205,6 +211,8 @@ func (a *Area) loadStore(s *store) error {
 			// ingest may have been interrupted, so the file stays until its store is idle.
 			if info, err := a.fs.Stat(filepath.Join(s.directory, name)); err == nil && hasOtherLink(info) {
 				s.files[id].retainedSince = time.Time{}
+			} else {
+				s.files[id].useCount, s.files[id].usedAt = unknownUseCount, a.getTime()
 			}
 		} else if err := a.fs.RemoveAll(filepath.Join(s.directory, name)); err != nil {
 			return err
@@ -270,8 +278,22 @@ func (a *Area) endOperation(f *stagedFile, isHeld bool, verifiedModTime time.Tim
 	close(f.operationDone)
 }
 
-// MarkApplied records that the store no longer needs file, even after power loss. From now on the
-// file is retained only for lagging peers, until it is staged again.
+// RecordUse records that a transfer has staged file, and may propose a command that names it. It returns false if the
+// file is not held. Two items of a transfer can have the same content, and a repeated request looks like a second item.
+// A file with several uses is therefore kept like an unapplied one, whichever commands have been applied.
+func (a *Area) RecordUse(storeID uint64, file *clusterpb.File) (isHeld bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	f := a.findFile(storeID, getFileID(file))
+	if f == nil || f.operation == operationRemove {
+		return false
+	}
+	f.useCount, f.usedAt = f.useCount+1, a.getTime()
+	return true
+}
+
+// MarkApplied records that a command no longer needs file, even after power loss. Unless it has several
+// uses, the file is now retained only for lagging peers, until it is staged again.
 func (a *Area) MarkApplied(storeID uint64, file *clusterpb.File) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

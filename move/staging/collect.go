@@ -30,6 +30,7 @@ type expiredFile struct {
 	file          *stagedFile
 	isApplied     bool
 	retainedSince time.Time
+	useCount      int
 }
 
 // Discard removes a file that the caller found damaged. It does not affect a download in progress.
@@ -63,11 +64,11 @@ func (a *Area) removeFile(f *stagedFile) error {
 }
 
 // Collect removes the applied files that are 20 s old or, oldest first, exceed 2 GiB, and the
-// unapplied files that Stage last touched 60 s ago if their store isIdle. It also finishes
-// interrupted calls to RemoveStore. isIdle is called without any lock held.
+// unapplied files that Stage last touched 60 s ago if their store isIdle. A file with several uses must
+// meet the second condition. It also finishes interrupted calls to RemoveStore. isIdle is called without any lock held.
 func (a *Area) Collect(ctx context.Context, now time.Time, isIdle func(storeID uint64) bool, pacer pacing.Pacer) error {
 	for _, expired := range a.listExpiredFiles(now) {
-		isNeeded := func() bool { return !expired.isApplied && !isIdle(expired.storeID) }
+		isNeeded := func() bool { return (!expired.isApplied || expired.useCount > 1) && !isIdle(expired.storeID) }
 		if isNeeded() {
 			continue
 		}
@@ -93,10 +94,10 @@ func (a *Area) listExpiredFiles(now time.Time) []expiredFile {
 	var appliedBytes uint64
 	for storeID, s := range a.stores {
 		for _, f := range s.files {
-			if f.operation == operationDownload {
+			if f.operation == operationDownload || f.useCount > 1 && now.Sub(f.usedAt) < unappliedRetention {
 				continue
 			}
-			candidates = append(candidates, expiredFile{storeID, f, f.isApplied, f.retainedSince})
+			candidates = append(candidates, expiredFile{storeID, f, f.isApplied, f.retainedSince, f.useCount})
 			if f.isApplied {
 				appliedBytes += f.id.size
 			}
@@ -120,7 +121,7 @@ func (a *Area) claimExpiredFile(expired expiredFile) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	f := expired.file
-	if f.store.files[f.id] != f || f.operation != operationNone ||
+	if f.store.files[f.id] != f || f.operation != operationNone || f.useCount != expired.useCount ||
 		f.isApplied != expired.isApplied || !f.retainedSince.Equal(expired.retainedSince) {
 		return false
 	}
