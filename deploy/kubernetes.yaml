@@ -77,6 +77,8 @@ spec:
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             - {name: BULKMOVER_CERTS, value: /certs}
             - {name: RUNTIME_DIRECTORY, value: /run/bulkmover}
+            # The ConfigMap exists only during the cluster's first start.
+            - {name: BULKMOVER_NEW_CLUSTER, valueFrom: {configMapKeyRef: {name: new-cluster, key: permit, optional: true}}}
           ports:
             - {name: grpc, containerPort: 7001}
             - {name: https, containerPort: 8001}

@@ -30,7 +30,7 @@ release wait for the command too. A group with another control group's registry 
 issued no operation and a group with operations of another control group announces itself, it answers neither (control/earlier_control_group.go), and it never registers a group that has another one's registry.
 A stray group therefore cannot stop a cluster that is in use. `fault-test` then found a denial 0.2 s after the election, before any announcement. Empty records now deny
 no name for 4.5 s. A data group that had lost its volumes at the same time formed in that window too. At first only one with a sync marker
-waited, which a reboot deletes. Now every group waits for those 4.5 s, and so does the first creation. That is once in a cluster's life; `localcluster` knows a new cluster, and skips it. If every data group that
+waited, which a reboot deletes. Now every group waits for those 4.5 s, and so does the first creation. A [one-time permit](bug-unmounted-cluster.md) has since replaced that wait. Without one, if every data group that
 has partitions is down, nothing can tell the control group from a new one. Its nodes replace their sync markers, so hosts that have not rebooted need `accept-restore` when their volumes return.
 
 **A running move** needs no control group. In a model-run test, its source was cut off while its destination formed under empty control nodes, and the move then completed into that group.

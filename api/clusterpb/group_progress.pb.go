@@ -344,8 +344,6 @@ type GetGroupProgressRequest struct {
 	// Only while every node in the caller's peers runs without a log: the incarnation that they would form, and their IDs in order.
 	FormingIncarnation uint64   `protobuf:"varint,70,opt,name=forming_incarnation,json=formingIncarnation,proto3" json:"forming_incarnation,omitempty"`
 	FormingNodeIds     []uint64 `protobuf:"varint,71,rep,packed,name=forming_node_ids,json=formingNodeIds,proto3" json:"forming_node_ids,omitempty"`
-	// With forming_incarnation: whether the caller knows that its cluster has never run before.
-	IsNewCluster bool `protobuf:"varint,190,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
 	// With highest_operation_id: GroupInventory.latest_origin at the end of the log.
 	LatestOrigin *messagepb.OperationOrigin `protobuf:"bytes,250,opt,name=latest_origin,json=latestOrigin,proto3" json:"latest_origin,omitempty"`
 	// The caller's replica and start. The call spends any ShutdownToken of an earlier start, or offers that of this one.
@@ -486,13 +484,6 @@ func (x *GetGroupProgressRequest) GetFormingNodeIds() []uint64 {
 	return nil
 }
 
-func (x *GetGroupProgressRequest) GetIsNewCluster() bool {
-	if x != nil {
-		return x.IsNewCluster
-	}
-	return false
-}
-
 func (x *GetGroupProgressRequest) GetLatestOrigin() *messagepb.OperationOrigin {
 	if x != nil {
 		return x.LatestOrigin
@@ -561,7 +552,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x15known_registry_digest\x18\xfa\x01 \x01(\x06R\x13knownRegistryDigest\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xf9\a\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xda\a\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -578,8 +569,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x11witnessed_indexes\x18\v \x03(\v2C.bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntryR\x10witnessedIndexes\x12(\n" +
 	"\x10may_lack_entries\x18\f \x01(\bR\x0emayLackEntries\x12/\n" +
 	"\x13forming_incarnation\x18F \x01(\x04R\x12formingIncarnation\x12(\n" +
-	"\x10forming_node_ids\x18G \x03(\x04R\x0eformingNodeIds\x12%\n" +
-	"\x0eis_new_cluster\x18\xbe\x01 \x01(\bR\fisNewCluster\x12C\n" +
+	"\x10forming_node_ids\x18G \x03(\x04R\x0eformingNodeIds\x12C\n" +
 	"\rlatest_origin\x18\xfa\x01 \x01(\v2\x1d.bulkmover.v1.OperationOriginR\flatestOrigin\x12\x1e\n" +
 	"\n" +
 	"replica_id\x18\xa4\x03 \x01(\x04R\treplicaId\x12\x1a\n" +
@@ -589,7 +579,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x15WitnessedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +
-	"\x15_highest_operation_idJ\x04\bH\x10IB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x15_highest_operation_idJ\x04\bH\x10IJ\x06\b\xbe\x01\x10\xbf\x01B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_group_progress_proto_rawDescOnce sync.Once

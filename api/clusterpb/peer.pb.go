@@ -77,6 +77,62 @@ func (Priority) EnumDescriptor() ([]byte, []int) {
 	return file_clusterpb_peer_proto_rawDescGZIP(), []int{0}
 }
 
+// ClusterPermit is whether a control node may start a new cluster from its data directory.
+type ClusterPermit int32
+
+const (
+	// The node runs an earlier release, which needs no permit.
+	ClusterPermit_CLUSTER_PERMIT_UNSPECIFIED ClusterPermit = 0
+	ClusterPermit_CLUSTER_PERMIT_NONE        ClusterPermit = 1
+	// The permit is in the node's environment, where it can remain from an earlier start.
+	ClusterPermit_CLUSTER_PERMIT_REUSABLE ClusterPermit = 2
+	// The permit covers no other data directory.
+	ClusterPermit_CLUSTER_PERMIT_ONE_TIME ClusterPermit = 3
+)
+
+// Enum value maps for ClusterPermit.
+var (
+	ClusterPermit_name = map[int32]string{
+		0: "CLUSTER_PERMIT_UNSPECIFIED",
+		1: "CLUSTER_PERMIT_NONE",
+		2: "CLUSTER_PERMIT_REUSABLE",
+		3: "CLUSTER_PERMIT_ONE_TIME",
+	}
+	ClusterPermit_value = map[string]int32{
+		"CLUSTER_PERMIT_UNSPECIFIED": 0,
+		"CLUSTER_PERMIT_NONE":        1,
+		"CLUSTER_PERMIT_REUSABLE":    2,
+		"CLUSTER_PERMIT_ONE_TIME":    3,
+	}
+)
+
+func (x ClusterPermit) Enum() *ClusterPermit {
+	p := new(ClusterPermit)
+	*p = x
+	return p
+}
+
+func (x ClusterPermit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ClusterPermit) Descriptor() protoreflect.EnumDescriptor {
+	return file_clusterpb_peer_proto_enumTypes[1].Descriptor()
+}
+
+func (ClusterPermit) Type() protoreflect.EnumType {
+	return &file_clusterpb_peer_proto_enumTypes[1]
+}
+
+func (x ClusterPermit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ClusterPermit.Descriptor instead.
+func (ClusterPermit) EnumDescriptor() ([]byte, []int) {
+	return file_clusterpb_peer_proto_rawDescGZIP(), []int{1}
+}
+
 type RaftBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded raftpb.Message values.
@@ -185,8 +241,10 @@ type ReplicaStatus struct {
 	IsShuttingDown bool `protobuf:"varint,590,opt,name=is_shutting_down,json=isShuttingDown,proto3" json:"is_shutting_down,omitempty"`
 	// Only in the answer to is_shutting_down: whether the sender's log can have an unapplied change of members.
 	IsChangingMembers bool `protobuf:"varint,591,opt,name=is_changing_members,json=isChangingMembers,proto3" json:"is_changing_members,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in the answer of ExchangeStatus.
+	ClusterPermit ClusterPermit `protobuf:"varint,640,opt,name=cluster_permit,json=clusterPermit,proto3,enum=bulkmover.cluster.v1.ClusterPermit" json:"cluster_permit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -462,6 +520,13 @@ func (x *ReplicaStatus) GetIsChangingMembers() bool {
 		return x.IsChangingMembers
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetClusterPermit() ClusterPermit {
+	if x != nil {
+		return x.ClusterPermit
+	}
+	return ClusterPermit_CLUSTER_PERMIT_UNSPECIFIED
 }
 
 // PacingReport connects a group's members to its leader's pacing controller.
@@ -2934,7 +2999,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1eclusterpb/follower_reads.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\x1a\x1eclusterpb/shutdown_token.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xb2\x0e\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xff\x0e\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -2976,7 +3041,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"held_token\x18\xa6\x03 \x01(\v2\x1f.bulkmover.cluster.v1.HeldTokenR\theldToken\x12P\n" +
 	"\x0efollower_reads\x18\x90\x03 \x01(\v2(.bulkmover.cluster.v1.FollowerReadReportR\rfollowerReads\x12)\n" +
 	"\x10is_shutting_down\x18\xce\x04 \x01(\bR\x0eisShuttingDown\x12/\n" +
-	"\x13is_changing_members\x18\xcf\x04 \x01(\bR\x11isChangingMembers\x1an\n" +
+	"\x13is_changing_members\x18\xcf\x04 \x01(\bR\x11isChangingMembers\x12K\n" +
+	"\x0ecluster_permit\x18\x80\x05 \x01(\x0e2#.bulkmover.cluster.v1.ClusterPermitR\rclusterPermit\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe0\x02\n" +
@@ -3196,7 +3262,12 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rPRIORITY_MOVE\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_REPAIR\x10\x01\x12\x14\n" +
 	"\x10PRIORITY_CUTOVER\x10\x02\x12\x19\n" +
-	"\x15PRIORITY_MOVE_CHANGES\x10\x03B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
+	"\x15PRIORITY_MOVE_CHANGES\x10\x03*\x82\x01\n" +
+	"\rClusterPermit\x12\x1e\n" +
+	"\x1aCLUSTER_PERMIT_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13CLUSTER_PERMIT_NONE\x10\x01\x12\x1b\n" +
+	"\x17CLUSTER_PERMIT_REUSABLE\x10\x02\x12\x1b\n" +
+	"\x17CLUSTER_PERMIT_ONE_TIME\x10\x03B5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_peer_proto_rawDescOnce sync.Once
@@ -3210,135 +3281,137 @@ func file_clusterpb_peer_proto_rawDescGZIP() []byte {
 	return file_clusterpb_peer_proto_rawDescData
 }
 
-var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_clusterpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_clusterpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_clusterpb_peer_proto_goTypes = []any{
 	(Priority)(0),                     // 0: bulkmover.cluster.v1.Priority
-	(*RaftBatch)(nil),                 // 1: bulkmover.cluster.v1.RaftBatch
-	(*ReplicaStatus)(nil),             // 2: bulkmover.cluster.v1.ReplicaStatus
-	(*PacingReport)(nil),              // 3: bulkmover.cluster.v1.PacingReport
-	(*ReplicaMetadata)(nil),           // 4: bulkmover.cluster.v1.ReplicaMetadata
-	(*AcceptedRecovery)(nil),          // 5: bulkmover.cluster.v1.AcceptedRecovery
-	(*LogEnd)(nil),                    // 6: bulkmover.cluster.v1.LogEnd
-	(*ReplicaExclusion)(nil),          // 7: bulkmover.cluster.v1.ReplicaExclusion
-	(*WarmCacheRequest)(nil),          // 8: bulkmover.cluster.v1.WarmCacheRequest
-	(*JoinRequest)(nil),               // 9: bulkmover.cluster.v1.JoinRequest
-	(*ProposeResponse)(nil),           // 10: bulkmover.cluster.v1.ProposeResponse
-	(*GetGroupStatusRequest)(nil),     // 11: bulkmover.cluster.v1.GetGroupStatusRequest
-	(*DescribePartitionsRequest)(nil), // 12: bulkmover.cluster.v1.DescribePartitionsRequest
-	(*GetOutgoingMoveRequest)(nil),    // 13: bulkmover.cluster.v1.GetOutgoingMoveRequest
-	(*GetOutgoingMoveResponse)(nil),   // 14: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*VerifyStoreRequest)(nil),        // 15: bulkmover.cluster.v1.VerifyStoreRequest
-	(*VerifyStoreResponse)(nil),       // 16: bulkmover.cluster.v1.VerifyStoreResponse
-	(*WatchStoreRequest)(nil),         // 17: bulkmover.cluster.v1.WatchStoreRequest
-	(*StoreReport)(nil),               // 18: bulkmover.cluster.v1.StoreReport
-	(*ChangeBacklog)(nil),             // 19: bulkmover.cluster.v1.ChangeBacklog
-	(*SplitRangeRequest)(nil),         // 20: bulkmover.cluster.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),        // 21: bulkmover.cluster.v1.SplitRangeResponse
-	(*ExportRequest)(nil),             // 22: bulkmover.cluster.v1.ExportRequest
-	(*ExportResponse)(nil),            // 23: bulkmover.cluster.v1.ExportResponse
-	(*ReleaseExportRequest)(nil),      // 24: bulkmover.cluster.v1.ReleaseExportRequest
-	(*EncodedPeerAddress)(nil),        // 25: bulkmover.cluster.v1.EncodedPeerAddress
-	(*StageFileRequest)(nil),          // 26: bulkmover.cluster.v1.StageFileRequest
-	(*LimitStagingRateRequest)(nil),   // 27: bulkmover.cluster.v1.LimitStagingRateRequest
-	(*CallProgress)(nil),              // 28: bulkmover.cluster.v1.CallProgress
-	(*ApplyRepairRequest)(nil),        // 29: bulkmover.cluster.v1.ApplyRepairRequest
-	nil,                               // 30: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	nil,                               // 31: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	nil,                               // 32: bulkmover.cluster.v1.ReplicaMetadata.ZonesEntry
-	(*WarmCacheRequest_Reads)(nil),    // 33: bulkmover.cluster.v1.WarmCacheRequest.Reads
-	(*ExportRequest_Changes)(nil),     // 34: bulkmover.cluster.v1.ExportRequest.Changes
-	(*Member)(nil),                    // 35: bulkmover.cluster.v1.Member
-	(*messagepb.NodeStatus)(nil),      // 36: bulkmover.v1.NodeStatus
-	(*LeadershipReport)(nil),          // 37: bulkmover.cluster.v1.LeadershipReport
-	(*LogPosition)(nil),               // 38: bulkmover.cluster.v1.LogPosition
-	(*ShutdownToken)(nil),             // 39: bulkmover.cluster.v1.ShutdownToken
-	(*HeldToken)(nil),                 // 40: bulkmover.cluster.v1.HeldToken
-	(*FollowerReadReport)(nil),        // 41: bulkmover.cluster.v1.FollowerReadReport
-	(*LogState)(nil),                  // 42: bulkmover.cluster.v1.LogState
-	(*GroupAddress)(nil),              // 43: bulkmover.cluster.v1.GroupAddress
-	(*GroupProgress)(nil),             // 44: bulkmover.cluster.v1.GroupProgress
-	(*OutgoingMove)(nil),              // 45: bulkmover.cluster.v1.OutgoingMove
-	(*messagepb.MoveProgress)(nil),    // 46: bulkmover.v1.MoveProgress
-	(*Summary)(nil),                   // 47: bulkmover.cluster.v1.Summary
-	(Preparation)(0),                  // 48: bulkmover.cluster.v1.Preparation
-	(*PartitionRecord)(nil),           // 49: bulkmover.cluster.v1.PartitionRecord
-	(*StoreRecord)(nil),               // 50: bulkmover.cluster.v1.StoreRecord
-	(*StoreState)(nil),                // 51: bulkmover.cluster.v1.StoreState
-	(*DigestCorrection)(nil),          // 52: bulkmover.cluster.v1.DigestCorrection
-	(*PreparationStatus)(nil),         // 53: bulkmover.cluster.v1.PreparationStatus
-	(*KeyRange)(nil),                  // 54: bulkmover.cluster.v1.KeyRange
-	(*Transfer)(nil),                  // 55: bulkmover.cluster.v1.Transfer
-	(*messagepb.Mutation)(nil),        // 56: bulkmover.v1.Mutation
-	(*File)(nil),                      // 57: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 58: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 59: bulkmover.cluster.v1.SnapshotBound
+	(ClusterPermit)(0),                // 1: bulkmover.cluster.v1.ClusterPermit
+	(*RaftBatch)(nil),                 // 2: bulkmover.cluster.v1.RaftBatch
+	(*ReplicaStatus)(nil),             // 3: bulkmover.cluster.v1.ReplicaStatus
+	(*PacingReport)(nil),              // 4: bulkmover.cluster.v1.PacingReport
+	(*ReplicaMetadata)(nil),           // 5: bulkmover.cluster.v1.ReplicaMetadata
+	(*AcceptedRecovery)(nil),          // 6: bulkmover.cluster.v1.AcceptedRecovery
+	(*LogEnd)(nil),                    // 7: bulkmover.cluster.v1.LogEnd
+	(*ReplicaExclusion)(nil),          // 8: bulkmover.cluster.v1.ReplicaExclusion
+	(*WarmCacheRequest)(nil),          // 9: bulkmover.cluster.v1.WarmCacheRequest
+	(*JoinRequest)(nil),               // 10: bulkmover.cluster.v1.JoinRequest
+	(*ProposeResponse)(nil),           // 11: bulkmover.cluster.v1.ProposeResponse
+	(*GetGroupStatusRequest)(nil),     // 12: bulkmover.cluster.v1.GetGroupStatusRequest
+	(*DescribePartitionsRequest)(nil), // 13: bulkmover.cluster.v1.DescribePartitionsRequest
+	(*GetOutgoingMoveRequest)(nil),    // 14: bulkmover.cluster.v1.GetOutgoingMoveRequest
+	(*GetOutgoingMoveResponse)(nil),   // 15: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*VerifyStoreRequest)(nil),        // 16: bulkmover.cluster.v1.VerifyStoreRequest
+	(*VerifyStoreResponse)(nil),       // 17: bulkmover.cluster.v1.VerifyStoreResponse
+	(*WatchStoreRequest)(nil),         // 18: bulkmover.cluster.v1.WatchStoreRequest
+	(*StoreReport)(nil),               // 19: bulkmover.cluster.v1.StoreReport
+	(*ChangeBacklog)(nil),             // 20: bulkmover.cluster.v1.ChangeBacklog
+	(*SplitRangeRequest)(nil),         // 21: bulkmover.cluster.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),        // 22: bulkmover.cluster.v1.SplitRangeResponse
+	(*ExportRequest)(nil),             // 23: bulkmover.cluster.v1.ExportRequest
+	(*ExportResponse)(nil),            // 24: bulkmover.cluster.v1.ExportResponse
+	(*ReleaseExportRequest)(nil),      // 25: bulkmover.cluster.v1.ReleaseExportRequest
+	(*EncodedPeerAddress)(nil),        // 26: bulkmover.cluster.v1.EncodedPeerAddress
+	(*StageFileRequest)(nil),          // 27: bulkmover.cluster.v1.StageFileRequest
+	(*LimitStagingRateRequest)(nil),   // 28: bulkmover.cluster.v1.LimitStagingRateRequest
+	(*CallProgress)(nil),              // 29: bulkmover.cluster.v1.CallProgress
+	(*ApplyRepairRequest)(nil),        // 30: bulkmover.cluster.v1.ApplyRepairRequest
+	nil,                               // 31: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	nil,                               // 32: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	nil,                               // 33: bulkmover.cluster.v1.ReplicaMetadata.ZonesEntry
+	(*WarmCacheRequest_Reads)(nil),    // 34: bulkmover.cluster.v1.WarmCacheRequest.Reads
+	(*ExportRequest_Changes)(nil),     // 35: bulkmover.cluster.v1.ExportRequest.Changes
+	(*Member)(nil),                    // 36: bulkmover.cluster.v1.Member
+	(*messagepb.NodeStatus)(nil),      // 37: bulkmover.v1.NodeStatus
+	(*LeadershipReport)(nil),          // 38: bulkmover.cluster.v1.LeadershipReport
+	(*LogPosition)(nil),               // 39: bulkmover.cluster.v1.LogPosition
+	(*ShutdownToken)(nil),             // 40: bulkmover.cluster.v1.ShutdownToken
+	(*HeldToken)(nil),                 // 41: bulkmover.cluster.v1.HeldToken
+	(*FollowerReadReport)(nil),        // 42: bulkmover.cluster.v1.FollowerReadReport
+	(*LogState)(nil),                  // 43: bulkmover.cluster.v1.LogState
+	(*GroupAddress)(nil),              // 44: bulkmover.cluster.v1.GroupAddress
+	(*GroupProgress)(nil),             // 45: bulkmover.cluster.v1.GroupProgress
+	(*OutgoingMove)(nil),              // 46: bulkmover.cluster.v1.OutgoingMove
+	(*messagepb.MoveProgress)(nil),    // 47: bulkmover.v1.MoveProgress
+	(*Summary)(nil),                   // 48: bulkmover.cluster.v1.Summary
+	(Preparation)(0),                  // 49: bulkmover.cluster.v1.Preparation
+	(*PartitionRecord)(nil),           // 50: bulkmover.cluster.v1.PartitionRecord
+	(*StoreRecord)(nil),               // 51: bulkmover.cluster.v1.StoreRecord
+	(*StoreState)(nil),                // 52: bulkmover.cluster.v1.StoreState
+	(*DigestCorrection)(nil),          // 53: bulkmover.cluster.v1.DigestCorrection
+	(*PreparationStatus)(nil),         // 54: bulkmover.cluster.v1.PreparationStatus
+	(*KeyRange)(nil),                  // 55: bulkmover.cluster.v1.KeyRange
+	(*Transfer)(nil),                  // 56: bulkmover.cluster.v1.Transfer
+	(*messagepb.Mutation)(nil),        // 57: bulkmover.v1.Mutation
+	(*File)(nil),                      // 58: bulkmover.cluster.v1.File
+	(*AcknowledgedState)(nil),         // 59: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 60: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
-	35, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
-	35, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
-	30, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
-	36, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
-	3,  // 4: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
-	37, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
-	35, // 6: bulkmover.cluster.v1.ReplicaStatus.newest_members:type_name -> bulkmover.cluster.v1.Member
-	38, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
-	39, // 8: bulkmover.cluster.v1.ReplicaStatus.offered_token:type_name -> bulkmover.cluster.v1.ShutdownToken
-	40, // 9: bulkmover.cluster.v1.ReplicaStatus.held_token:type_name -> bulkmover.cluster.v1.HeldToken
-	41, // 10: bulkmover.cluster.v1.ReplicaStatus.follower_reads:type_name -> bulkmover.cluster.v1.FollowerReadReport
-	35, // 11: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
-	31, // 12: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
-	35, // 13: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
-	42, // 14: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
-	7,  // 15: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
-	5,  // 16: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
-	39, // 17: bulkmover.cluster.v1.ReplicaMetadata.shutdown_token:type_name -> bulkmover.cluster.v1.ShutdownToken
-	32, // 18: bulkmover.cluster.v1.ReplicaMetadata.zones:type_name -> bulkmover.cluster.v1.ReplicaMetadata.ZonesEntry
-	6,  // 19: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
-	38, // 20: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
-	33, // 21: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
-	43, // 22: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
-	43, // 23: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
-	44, // 24: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
-	45, // 25: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
-	46, // 26: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
-	47, // 27: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
-	47, // 28: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
-	48, // 29: bulkmover.cluster.v1.WatchStoreRequest.requested_preparation:type_name -> bulkmover.cluster.v1.Preparation
-	35, // 30: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
-	49, // 31: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
-	50, // 32: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
-	51, // 33: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
-	19, // 34: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
-	47, // 35: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
-	51, // 36: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
-	52, // 37: bulkmover.cluster.v1.StoreReport.digest_correction:type_name -> bulkmover.cluster.v1.DigestCorrection
-	53, // 38: bulkmover.cluster.v1.StoreReport.preparation_status:type_name -> bulkmover.cluster.v1.PreparationStatus
-	54, // 39: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	54, // 40: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
-	54, // 41: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
-	34, // 42: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
-	0,  // 43: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	55, // 44: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	51, // 45: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
-	56, // 46: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
-	57, // 47: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
-	57, // 48: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
-	25, // 49: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	0,  // 50: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
-	25, // 51: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	23, // 52: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	55, // 53: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	51, // 54: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	51, // 55: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
-	58, // 56: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	58, // 57: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	59, // 58: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	36, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
+	36, // 1: bulkmover.cluster.v1.ReplicaStatus.members:type_name -> bulkmover.cluster.v1.Member
+	31, // 2: bulkmover.cluster.v1.ReplicaStatus.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry
+	37, // 3: bulkmover.cluster.v1.ReplicaStatus.node:type_name -> bulkmover.v1.NodeStatus
+	4,  // 4: bulkmover.cluster.v1.ReplicaStatus.pacing:type_name -> bulkmover.cluster.v1.PacingReport
+	38, // 5: bulkmover.cluster.v1.ReplicaStatus.leadership:type_name -> bulkmover.cluster.v1.LeadershipReport
+	36, // 6: bulkmover.cluster.v1.ReplicaStatus.newest_members:type_name -> bulkmover.cluster.v1.Member
+	39, // 7: bulkmover.cluster.v1.ReplicaStatus.newest_members_position:type_name -> bulkmover.cluster.v1.LogPosition
+	40, // 8: bulkmover.cluster.v1.ReplicaStatus.offered_token:type_name -> bulkmover.cluster.v1.ShutdownToken
+	41, // 9: bulkmover.cluster.v1.ReplicaStatus.held_token:type_name -> bulkmover.cluster.v1.HeldToken
+	42, // 10: bulkmover.cluster.v1.ReplicaStatus.follower_reads:type_name -> bulkmover.cluster.v1.FollowerReadReport
+	1,  // 11: bulkmover.cluster.v1.ReplicaStatus.cluster_permit:type_name -> bulkmover.cluster.v1.ClusterPermit
+	36, // 12: bulkmover.cluster.v1.ReplicaMetadata.initial_members:type_name -> bulkmover.cluster.v1.Member
+	32, // 13: bulkmover.cluster.v1.ReplicaMetadata.acknowledged_states:type_name -> bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry
+	36, // 14: bulkmover.cluster.v1.ReplicaMetadata.members:type_name -> bulkmover.cluster.v1.Member
+	43, // 15: bulkmover.cluster.v1.ReplicaMetadata.unchecked_start:type_name -> bulkmover.cluster.v1.LogState
+	8,  // 16: bulkmover.cluster.v1.ReplicaMetadata.fence:type_name -> bulkmover.cluster.v1.ReplicaExclusion
+	6,  // 17: bulkmover.cluster.v1.ReplicaMetadata.accepted_recovery:type_name -> bulkmover.cluster.v1.AcceptedRecovery
+	40, // 18: bulkmover.cluster.v1.ReplicaMetadata.shutdown_token:type_name -> bulkmover.cluster.v1.ShutdownToken
+	33, // 19: bulkmover.cluster.v1.ReplicaMetadata.zones:type_name -> bulkmover.cluster.v1.ReplicaMetadata.ZonesEntry
+	7,  // 20: bulkmover.cluster.v1.AcceptedRecovery.vote_floor:type_name -> bulkmover.cluster.v1.LogEnd
+	39, // 21: bulkmover.cluster.v1.LogEnd.position:type_name -> bulkmover.cluster.v1.LogPosition
+	34, // 22: bulkmover.cluster.v1.WarmCacheRequest.reads:type_name -> bulkmover.cluster.v1.WarmCacheRequest.Reads
+	44, // 23: bulkmover.cluster.v1.GetGroupStatusRequest.control:type_name -> bulkmover.cluster.v1.GroupAddress
+	44, // 24: bulkmover.cluster.v1.GetGroupStatusRequest.relayed_group:type_name -> bulkmover.cluster.v1.GroupAddress
+	45, // 25: bulkmover.cluster.v1.GetGroupStatusRequest.progress:type_name -> bulkmover.cluster.v1.GroupProgress
+	46, // 26: bulkmover.cluster.v1.GetOutgoingMoveResponse.move:type_name -> bulkmover.cluster.v1.OutgoingMove
+	47, // 27: bulkmover.cluster.v1.GetOutgoingMoveResponse.progress:type_name -> bulkmover.v1.MoveProgress
+	48, // 28: bulkmover.cluster.v1.VerifyStoreResponse.maintained:type_name -> bulkmover.cluster.v1.Summary
+	48, // 29: bulkmover.cluster.v1.VerifyStoreResponse.scanned:type_name -> bulkmover.cluster.v1.Summary
+	49, // 30: bulkmover.cluster.v1.WatchStoreRequest.requested_preparation:type_name -> bulkmover.cluster.v1.Preparation
+	36, // 31: bulkmover.cluster.v1.StoreReport.members:type_name -> bulkmover.cluster.v1.Member
+	50, // 32: bulkmover.cluster.v1.StoreReport.partition:type_name -> bulkmover.cluster.v1.PartitionRecord
+	51, // 33: bulkmover.cluster.v1.StoreReport.store:type_name -> bulkmover.cluster.v1.StoreRecord
+	52, // 34: bulkmover.cluster.v1.StoreReport.state:type_name -> bulkmover.cluster.v1.StoreState
+	20, // 35: bulkmover.cluster.v1.StoreReport.change_backlog:type_name -> bulkmover.cluster.v1.ChangeBacklog
+	48, // 36: bulkmover.cluster.v1.StoreReport.unreadable_records:type_name -> bulkmover.cluster.v1.Summary
+	52, // 37: bulkmover.cluster.v1.StoreReport.outdated_state:type_name -> bulkmover.cluster.v1.StoreState
+	53, // 38: bulkmover.cluster.v1.StoreReport.digest_correction:type_name -> bulkmover.cluster.v1.DigestCorrection
+	54, // 39: bulkmover.cluster.v1.StoreReport.preparation_status:type_name -> bulkmover.cluster.v1.PreparationStatus
+	55, // 40: bulkmover.cluster.v1.SplitRangeRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	55, // 41: bulkmover.cluster.v1.SplitRangeResponse.ranges:type_name -> bulkmover.cluster.v1.KeyRange
+	55, // 42: bulkmover.cluster.v1.ExportRequest.range:type_name -> bulkmover.cluster.v1.KeyRange
+	35, // 43: bulkmover.cluster.v1.ExportRequest.changes:type_name -> bulkmover.cluster.v1.ExportRequest.Changes
+	0,  // 44: bulkmover.cluster.v1.ExportRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	56, // 45: bulkmover.cluster.v1.ExportResponse.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	52, // 46: bulkmover.cluster.v1.ExportResponse.state:type_name -> bulkmover.cluster.v1.StoreState
+	57, // 47: bulkmover.cluster.v1.ExportResponse.newer_records:type_name -> bulkmover.v1.Mutation
+	58, // 48: bulkmover.cluster.v1.ReleaseExportRequest.file:type_name -> bulkmover.cluster.v1.File
+	58, // 49: bulkmover.cluster.v1.StageFileRequest.file:type_name -> bulkmover.cluster.v1.File
+	26, // 50: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	0,  // 51: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
+	26, // 52: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
+	24, // 53: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	56, // 54: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	52, // 55: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	52, // 56: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
+	59, // 57: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	59, // 58: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	60, // 59: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }
@@ -3367,7 +3440,7 @@ func file_clusterpb_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_peer_proto_rawDesc), len(file_clusterpb_peer_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,

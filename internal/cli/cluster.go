@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	nodeConfigFile   = "node.conf"
-	maxPlannedGroups = 3000
+	nodeConfigFile      = "node.conf"
+	permitDirectoryName = "permit"
+	maxPlannedGroups    = 3000
 )
 
 func newClusterCommand() *cobra.Command {
@@ -26,7 +27,7 @@ func newClusterCommand() *cobra.Command {
 		Short: "Write the configuration files and certificates of a cluster",
 		Long: `Write these to DIR, without contacting any host:
 
-  hosts/HOST/node-ID/   a node's node.conf and certificates, to copy to HOST
+  hosts/HOST/node-ID/   a node's node.conf, certificates and any permit for the first start, to copy to HOST
   admin/, client/, monitor/   a certificate directory for each role
   ca/                   the CA; keep it private
   env.sh                sets the endpoints, the cluster ID and the admin certificate for client commands

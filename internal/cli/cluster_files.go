@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/porchester-graph/bulkmover/internal/rpc/security"
+	servernode "github.com/porchester-graph/bulkmover/internal/server/node"
 )
 
 // deployment is the input of "cluster init".
@@ -44,6 +45,11 @@ func (n plannedNode) getListenHost() string {
 	return ""
 }
 
+// needsPermit is false for a node that is added to the files of a cluster, which can have started.
+func (d *deployment) needsPermit(node plannedNode) bool {
+	return node.group == 0 && !node.isSpare && len(d.topology.existing) == 0
+}
+
 func (d *deployment) formatConfig(node plannedNode, group []plannedNode) string {
 	peers := mapSlice(group, func(peer plannedNode) string { return fmt.Sprintf("%d=%s", peer.id, peer.getAddress()) })
 	transportSecurity := "certs = ."
@@ -58,6 +64,9 @@ func (d *deployment) formatConfig(node plannedNode, group []plannedNode) string 
 	}
 	if node.zone != "" {
 		placement += "\nzone = " + node.zone
+	}
+	if d.needsPermit(node) {
+		placement += "\npermit-directory = " + permitDirectoryName
 	}
 	return fmt.Sprintf(`# The keys are the flags of "bulkmover node". A relative path starts at this file's directory.
 cluster-id = "%s"
@@ -103,6 +112,11 @@ func (d *deployment) writeFiles() error {
 	for node, content := range configs {
 		if err := os.MkdirAll(d.getNodeDirectory(node), 0o755); err != nil {
 			return err
+		}
+		if d.needsPermit(node) {
+			if err := servernode.WriteClusterPermit(filepath.Join(d.getNodeDirectory(node), permitDirectoryName), d.clusterID, node.id); err != nil {
+				return err
+			}
 		}
 		if err := os.WriteFile(filepath.Join(d.getNodeDirectory(node), nodeConfigFile), []byte(content),
 			0o644); err != nil {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -20,7 +21,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/scrub"
 	"github.com/porchester-graph/bulkmover/internal/storage/durablefs"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
-	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 )
 
 // logCloseTimeout is how long an exiting node waits for standard error to take its last log lines.
@@ -41,6 +41,10 @@ func newNodeCommand() *cobra.Command {
 A new group forms and registers itself once all of its --peers are up. A node with an empty or old
 disk needs the same command line and no other step: it catches up before it votes or answers.
 
+A new cluster needs a permit on each control node, because empty data directories can also be
+unmounted volumes. "cluster init" and "dev" supply it. With bare flags, set BULKMOVER_NEW_CLUSTER=1
+for the first start only.
+
 A --spare has no group, and lists only itself in --peers, which defaults to a --listen that names a host.
 It waits until it replaces a dead node, and keeps its command line afterwards.`,
 		Example: `  bulkmover node --config /etc/bulkmover/node-4/node.conf
@@ -50,8 +54,13 @@ It waits until it replaces a dead node, and keeps its command line afterwards.`,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if configFile != "" {
 				if err := applyConfigFile(cmd.Flags(), configFile,
-					"certs", "data-directory", "fault-file"); err != nil {
+					"certs", "data-directory", "fault-file", "permit-directory"); err != nil {
 					return newUsageError("--config: %w", err)
+				}
+			}
+			if value := os.Getenv(node.NewClusterVariable); value != "" {
+				if config.HasReusablePermit, err = strconv.ParseBool(value); err != nil {
+					return newUsageError("%s is %q; it must be 1 or 0", node.NewClusterVariable, value)
 				}
 			}
 			for index, address := range config.ControlAddresses {
@@ -95,6 +104,8 @@ It waits until it replaces a dead node, and keeps its command line afterwards.`,
 	flags.StringSliceVar(&config.ControlAddresses, "control", nil, "the control group's nodes, as `HOST:PORT,...`")
 	flags.StringVar(&config.DataDirectory, "data-directory", "",
 		"the directory for the log, the stores and staged files")
+	flags.StringVar(&config.PermitDirectory, "permit-directory", os.Getenv(node.PermitDirectoryVariable),
+		"control nodes: the `DIR` with the one-time permit for a new cluster (or set $"+node.PermitDirectoryVariable+")")
 	flags.StringVar(&config.ListenAddress, "listen", "", "the gRPC address (default: this node's address in --peers)")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "",
 		"the address for health probes, metrics, the status page and profiling (default: none)")
@@ -150,6 +161,5 @@ func runNode(ctx context.Context, config node.Config, faults faultinject.Config)
 	config.FS = injector.WrapFS(durablefs.NewSystemFS())
 	config.Dial, config.WrapListener = injector.Dial, injector.WrapListener
 	config.IsStealTimeHidden, config.OnSpareJoin = injector.IsStealTimeHidden, injector.SetGroup
-	config.IsNewCluster = os.Getenv(localcluster.NewClusterVariable) != ""
 	return node.Run(ctx, config)
 }

@@ -2,13 +2,14 @@ package control
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// Control nodes with empty disks know no data node, so nothing can keep them from forming a group. The data groups then
+// Control nodes with empty disks know no data node, and can have a permit that is left from the first start. The data groups then
 // announce themselves, and those without a leader report their waits. Records without any operation count as lost while
 // a group with operations of another control group runs. See journal/group-rebuild.md.
 
@@ -52,28 +53,37 @@ func (s *session) checkOwnsCaller(request *clusterpb.GetGroupProgressRequest) er
 	if isUnidentified && s.groups[request.Group] == nil && s.lastID == 0 && s.rebuild == nil {
 		return bulkmoverpb.NewUnavailable("the directory is empty, and group %d can belong to an earlier control group", request.Group)
 	}
-	return s.checkNoOtherControlGroup()
+	return cmp.Or(s.checkNoOtherControlGroup(), s.permit.refusal)
 }
 
-// checkDenialSafe returns a retryable refusal while the records are lost, or are empty and can be. It requires mutex.
-func (s *session) checkDenialSafe() error {
-	if err := s.checkHasDirectory(); err != nil || s.lastID > 0 || time.Since(s.loadTime) > emptyRecordsPeriod {
-		return err
-	}
-	return bulkmoverpb.NewUnavailable("the directory is empty, and the control leader waits for data groups that it may lack")
-}
-
-// checkDirectoryComplete returns a retryable refusal while the records can lack a partition. That outlasts checkDenialSafe,
-// because the groups that would announce themselves can be down. A client gives up its route after a denial, and a backup of
-// all partitions succeeds with an empty list. It requires mutex.
+// checkDirectoryComplete returns a retryable refusal while the records can lack a partition, a move, a group or a node. It must
+// precede every denial of one, and every list of them. It requires mutex.
 func (s *session) checkDirectoryComplete() error {
-	if err := s.checkDenialSafe(); err != nil {
+	switch err := s.checkHasDirectory(); {
+	case err != nil:
 		return err
-	}
-	if s.lastID == 0 && (len(s.groups) == 1 || !s.foreignAnnouncement.receivedAt.IsZero()) {
+	case s.oldRecordsProof != "":
+		return bulkmoverpb.NewUnavailable("%s", s.oldRecordsProof)
+	case s.areRecordsEmpty() || time.Now().Before(s.announcementDeadline):
+		return newIncompleteDirectoryRefusal()
+	case s.lastID == 0 && !s.foreignAnnouncement.receivedAt.IsZero():
 		return bulkmoverpb.NewUnavailable("the directory is empty, and a data group that is not running can have partitions")
 	}
-	return nil
+	return s.checkRecordsConfirmed()
+}
+
+func newIncompleteDirectoryRefusal() error {
+	return bulkmoverpb.NewUnavailable("the directory is empty or unconfirmed, and the control leader waits for data groups that it may lack")
+}
+
+// waitForCompleteDirectory is checkDirectoryComplete, once each group has answered or failed a poll of this session.
+func (s *session) waitForCompleteDirectory(ctx context.Context) error {
+	if _, err := s.waitForDirectoryValidation(ctx); err != nil {
+		return err
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.checkDirectoryComplete()
 }
 
 // newUnknownPartitionError is retryable while the records can be lost. It requires mutex.
@@ -81,12 +91,12 @@ func (s *session) newUnknownPartitionError(name string) error {
 	return cmp.Or(s.checkDirectoryComplete(), newNotFound("partition %q does not exist", name))
 }
 
-// checkHasDirectory returns a retryable refusal while the records count as lost, or are being rebuilt. It requires mutex.
+// checkHasDirectory returns a retryable refusal while the records count as lost, lack a permit, or are being rebuilt. It requires mutex.
 func (s *session) checkHasDirectory() error {
 	if s.isRebuilding() {
 		return bulkmoverpb.NewUnavailable(rebuildInProgressProof)
 	}
-	return s.checkNoOtherControlGroup()
+	return cmp.Or(s.checkNoOtherControlGroup(), s.permit.refusal)
 }
 
 func newReplacedRefusal() error {

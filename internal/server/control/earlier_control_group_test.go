@@ -19,8 +19,7 @@ func (c *testCluster) announceForeignGroup() {
 
 func TestEmptyRecordsDenyAndCreateNothingBesideAnEarlierCluster(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, Config{})
-	c.log.changeLeader()
+	c := startEmptyCluster(t, clusterpb.ClusterPermit_CLUSTER_PERMIT_REUSABLE)
 	_, err := c.waitForSession().Lookup(t.Context(), &bulkmoverpb.LookupRequest{Partition: "p"})
 	requireErrorText(t, err, "the directory is empty")
 	_, err = c.getLeader().DropPartition(t.Context(), &bulkmoverpb.PartitionRequest{Name: "p"})
@@ -35,8 +34,7 @@ func TestEmptyRecordsDenyAndCreateNothingBesideAnEarlierCluster(t *testing.T) {
 
 func TestEmptyRecordsDenyNoGroupAndNoNode(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, Config{})
-	c.log.changeLeader()
+	c := startEmptyCluster(t, clusterpb.ClusterPermit_CLUSTER_PERMIT_REUSABLE)
 	requireRetryableRefusals := func(expectedText string) {
 		leader, ctx := c.waitForSession(), t.Context()
 		for name, err := range map[string]error{

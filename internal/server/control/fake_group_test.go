@@ -63,6 +63,8 @@ type fakeGroup struct {
 	fileSystemIDs  map[uint64]string
 	deadNodeID     uint64
 	corruptNodeID  uint64
+	// permits has the permit of each control node; that of a node absent from it is one-time.
+	permits map[uint64]clusterpb.ClusterPermit
 	// oldNodeID runs the previous release.
 	oldNodeID       uint64
 	copiedBytes     uint64

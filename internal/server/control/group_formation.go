@@ -113,13 +113,13 @@ func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb
 	if err != nil {
 		// Old records can lack the group until the polls bring a registry. Groups that do not answer delay no new group.
 		_, _ = s.waitForDirectoryValidation(ctx)
-		if err := checkNotInterrupted(ctx); err != nil || request.IsNewCluster {
+		if err := checkNotInterrupted(ctx); err != nil {
 			return err
 		}
 		// The control group can have lost its volumes together with this group.
 		s.mutex.RLock()
 		defer s.mutex.RUnlock()
-		return s.checkDenialSafe()
+		return s.checkHasDirectory()
 	}
 	if slices.Equal(listNodeIDs(nodelist.ListVoters(s.getGroupRecord(target))), request.FormingNodeIds) {
 		s.storeFormationRequest(target, &formationRequest{incarnation: request.FormingIncarnation, receivedAt: time.Now()})
@@ -129,7 +129,7 @@ func (s *session) recordFormationRequest(ctx context.Context, request *clusterpb
 
 // describeFormationConflict returns a conflict for status, which is that of target, or "". It requires mutex.
 func (s *session) describeFormationConflict(target *group, status *bulkmoverpb.GroupStatus) string {
-	if err := s.checkHasDirectory(); err != nil && target.id == controlGroupID {
+	if err := s.checkHasDirectory(); err != nil && target.id == controlGroupID && (!errors.Is(err, s.permit.refusal) || s.permit.isMissing) {
 		return "No partition can be found or created, because " + getMessage(err) + "."
 	}
 	if request := target.formation.Load(); request.isRecent() && status.LeaderNodeId == 0 &&

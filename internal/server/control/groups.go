@@ -99,6 +99,9 @@ func (s *session) checkNewGroup(id uint64, nodes []*bulkmoverpb.NodeAddress) (is
 		return false, bulkmoverpb.NewInvalid("group %d is already registered with the nodes %s",
 			id, nodelist.FormatNodes(known.record.Nodes))
 	}
+	if s.permit.refusal != nil {
+		return false, s.checkHasDirectory()
+	}
 	for _, node := range nodes {
 		if err := s.checkNewNode(id, node); err != nil {
 			return false, err
@@ -118,7 +121,7 @@ func (s *session) getGroup(id uint64) (*group, error) {
 
 // newUnknownGroupError is retryable while the records can lack a group that exists. It requires mutex.
 func (s *session) newUnknownGroupError(id uint64) error {
-	if err := s.checkDenialSafe(); err != nil && !s.removedGroupIDs[id] {
+	if err := s.checkDirectoryComplete(); err != nil && !s.removedGroupIDs[id] {
 		return err
 	}
 	return newNotFound("group %d does not exist", id)

@@ -143,7 +143,7 @@ func newShortContext(t testing.TB) context.Context {
 
 // waitForSession returns the leader once it has loaded its records.
 func (c *testCluster) waitForSession() *Service {
-	mustCall(c, (*Service).ListMoves, nil)
+	mustCall(c, (*Service).ListMoves, &bulkmoverpb.ListMovesRequest{MaxEndedCount: 1})
 	return c.getLeader()
 }
 

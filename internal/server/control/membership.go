@@ -257,5 +257,5 @@ func (s *session) findGroupOfNode(nodeID uint64) (*group, error) {
 			return target, nil
 		}
 	}
-	return nil, cmp.Or(s.checkDenialSafe(), newNotFound("node %d is not a member of any group", nodeID))
+	return nil, cmp.Or(s.checkDirectoryComplete(), newNotFound("node %d is not a member of any group", nodeID))
 }

@@ -36,11 +36,15 @@ func (s *Service) GetMove(ctx context.Context, request *bulkmoverpb.MoveRequest)
 	return current.getMove(ctx, request.Id)
 }
 
-// ListMoves returns the open moves and the history.
+// ListMoves returns the open moves and the history. Only a list with a max_ended_count, which is incomplete in any case, is
+// also returned while the records can lack a move.
 func (s *Service) ListMoves(
 	ctx context.Context, request *bulkmoverpb.ListMovesRequest,
 ) (*bulkmoverpb.ListMovesResponse, error) {
 	current, err := s.getConfirmedSession(ctx)
+	if err == nil && request.GetMaxEndedCount() == 0 {
+		err = inspectRecords(current, func(*ownership.Records) error { return current.checkDirectoryComplete() })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +96,7 @@ func (s *session) findMove(id uint64) (*clusterpb.MoveRecord, error) {
 	if record := s.moves[id]; record != nil {
 		return record, nil
 	}
-	return nil, cmp.Or(s.checkDenialSafe(), newNotFound("move %d does not exist", id))
+	return nil, cmp.Or(s.checkDirectoryComplete(), newNotFound("move %d does not exist", id))
 }
 
 // buildMove returns an immutable view of record with its polled progress. It requires mutex.

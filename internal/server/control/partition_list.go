@@ -30,7 +30,7 @@ func (s *Service) ListPartitions(
 	if err != nil {
 		return nil, err
 	}
-	if err := inspectRecords(current, func(*ownership.Records) error { return current.checkDirectoryComplete() }); err != nil {
+	if err := current.waitForCompleteDirectory(ctx); err != nil {
 		return nil, err
 	}
 	response := &bulkmoverpb.ListPartitionsResponse{}

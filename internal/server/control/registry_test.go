@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing"
@@ -16,7 +17,10 @@ func (n *fakeNode) ExchangeStatus(context.Context, *clusterpb.ReplicaStatus) (st
 	if n.id != controlGroupID {
 		return nil, errInjected
 	}
-	n.runLocked(func() { status = &clusterpb.ReplicaStatus{LeaderNodeId: n.leaderNodeID} })
+	n.runLocked(func() {
+		permit := cmp.Or(n.permits[n.nodeID], clusterpb.ClusterPermit_CLUSTER_PERMIT_ONE_TIME)
+		status = &clusterpb.ReplicaStatus{LeaderNodeId: n.leaderNodeID, ClusterPermit: permit}
+	})
 	return status, nil
 }
 

@@ -139,6 +139,7 @@ func (s *Service) runSession(ctx context.Context, term uint64) {
 		_ = notify.Sleep(current.ctx, retryInterval)
 		return
 	}
+	current.startPermitChecks()
 	s.session.Store(current)
 	current.workers.Go(current.recordHistory)
 	current.workers.Go(current.watchOutages)

@@ -104,6 +104,8 @@ type session struct {
 	oldRecordsProof string
 	// foreignAnnouncement is zero if there was none.
 	foreignAnnouncement foreignAnnouncement
+	// permit is zero unless the loaded records were empty. They stay empty while it has a refusal.
+	permit permitCheck
 	// balancerSettings is never nil. balancerHistory has the balancer's latest actions other than moves.
 	balancerSettings *bulkmoverpb.BalancerSettings
 	balancerHistory  []*bulkmoverpb.BalancerAction

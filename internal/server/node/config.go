@@ -80,9 +80,10 @@ type Config struct {
 	MaxMovesPerGroup, MaxMoves int
 	// Replacement applies on the control group's leader.
 	Replacement replacement.Limits
-	// IsNewCluster lets a data group form 4.5 s sooner beside a control group without records. It is off because that
-	// group can lack its volumes. Set it only for the first start of a cluster; see journal/group-rebuild.md.
-	IsNewCluster bool
+	// A control group starts a new cluster only if each of its nodes has a permit. PermitDirectory, unless empty, can hold
+	// a one-time permit, and must be outside the volume of DataDirectory. HasReusablePermit covers any data directory.
+	PermitDirectory   string
+	HasReusablePermit bool
 
 	// FS holds DataDirectory, Dial connects to other nodes, and WrapListener wraps the listener at ListenAddress.
 	// Run requires all three. They let the caller emulate hardware and inject faults.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -192,7 +193,7 @@ func (c stateCollector) collectOutgoingMoves(w sampleWriter) {
 func (c stateCollector) collectMoveHistory(w sampleWriter) {
 	ctx, cancel := context.WithTimeout(context.Background(), controlMetricsTimeout)
 	defer cancel()
-	listed, err := c.control.ListMoves(ctx, &bulkmoverpb.ListMovesRequest{})
+	listed, err := c.control.ListMoves(ctx, &bulkmoverpb.ListMovesRequest{MaxEndedCount: math.MaxInt32})
 	if err != nil {
 		return // This node has lost its leadership or its quorum, which the Raft series show.
 	}

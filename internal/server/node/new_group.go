@@ -21,7 +21,6 @@ func (n *node) checkNewGroup(ctx context.Context) (clusterVersion uint32, err er
 		peerIDs := slices.Sorted(slices.Values((&clusterpb.GroupAddress{Nodes: n.config.Peers}).NewRoute().NodeIds))
 		progress, err := n.getGroupProgress(ctx, &clusterpb.GetGroupProgressRequest{
 			Group: n.config.Group, NodeId: n.config.ID, FormingIncarnation: incarnation, FormingNodeIds: peerIDs,
-			IsNewCluster: n.config.IsNewCluster,
 		})
 		if err != nil {
 			return 0, fmt.Errorf("the control group does not answer: %w", err)

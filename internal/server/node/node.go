@@ -65,7 +65,8 @@ type node struct {
 	activeVersion *clusterpb.ActiveVersion
 	loadedVersion uint32
 	// control is nil outside the control group.
-	control *control.Service
+	control       *control.Service
+	clusterPermit clusterpb.ClusterPermit
 }
 
 // Run serves until ctx ends, and then hands over its leadership and returns nil. It returns an error
@@ -221,6 +222,7 @@ func runOnce(
 		}
 	}()
 	if config.Group == controlGroupID {
+		n.clusterPermit = claimClusterPermit(config, n.replica.GetStatus().ReplicaId)
 		n.control = control.New(control.Config{
 			ClusterID: config.ClusterID, Store: controlStore{n.replica}, Pool: n.pool, Logger: n.logger,
 			MaxOutgoingMoves: config.MaxMovesPerGroup, MaxIncomingMoves: config.MaxMovesPerGroup,

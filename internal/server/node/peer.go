@@ -25,7 +25,7 @@ func (s peerServer) ExchangeStatus(
 ) (*clusterpb.ReplicaStatus, error) {
 	status, err := s.replica.ExchangeStatus(other)
 	if err == nil {
-		status.FollowerReads = s.getFollowerReadReport()
+		status.FollowerReads, status.ClusterPermit = s.getFollowerReadReport(), s.clusterPermit
 	}
 	return status, err
 }

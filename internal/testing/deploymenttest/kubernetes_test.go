@@ -100,6 +100,8 @@ type pod struct {
 	spec          podSpec
 	host, logPath string
 	labels        map[string]string
+	// configMaps has the values of the existing ConfigMaps, by NAME/KEY. The pods share it.
+	configMaps map[string]string
 	// addresses is by port name, and directories by mount path.
 	addresses, directories map[string]string
 	process                *exec.Cmd
@@ -151,6 +153,14 @@ func (p *pod) startContainer(pods []*pod) {
 		if path := variable.ValueFrom["fieldRef"]["fieldPath"]; path != "" {
 			variable.Value = p.labels[strings.TrimSuffix(strings.TrimPrefix(path, "metadata.labels['"), "']")]
 		}
+		if reference := variable.ValueFrom["configMapKeyRef"]; reference != nil {
+			if variable.Value = p.configMaps[reference["name"]+"/"+reference["key"]]; variable.Value == "" {
+				if reference["optional"] != "true" {
+					p.t.Fatalf("%s requires the absent ConfigMap %s", p.host, reference["name"])
+				}
+				continue
+			}
+		}
 		environment = append(environment, strings.NewReplacer(replacements...).Replace(variable.Name+"="+variable.Value))
 		replacements = append(replacements, "$("+variable.Name+")", variable.Value)
 	}
@@ -194,7 +204,18 @@ func (p *pod) callProbe(called probe) error {
 func (p *pod) waitForProbe(called probe) { waitUntil(p.t, func() error { return p.callProbe(called) }) }
 func (p *pod) waitUntilReady()           { p.waitForProbe(p.spec.Containers[0].ReadinessProbe) }
 
+// createDocumentedConfigMaps returns the values of the ConfigMaps that the manual creates, by NAME/KEY.
+func createDocumentedConfigMaps(t *testing.T) map[string]string {
+	values := map[string]string{}
+	pattern := regexp.MustCompile(`create configmap (\S+) --from-literal (\w+)=(\S+)`)
+	for _, match := range pattern.FindAllStringSubmatch(readFile(t, repositoryRoot+"/docs/kubernetes.md"), -1) {
+		values[match[1]+"/"+match[2]] = match[3]
+	}
+	return values
+}
+
 func newPods(t *testing.T) (pods []*pod) {
+	configMaps := createDocumentedConfigMaps(t)
 	for _, set := range readManifest(t)["StatefulSet"] {
 		for ordinal := set.Spec.Ordinals.Start; ordinal < set.Spec.Ordinals.Start+set.Spec.Replicas; ordinal++ {
 			p := &pod{
@@ -202,6 +223,7 @@ func newPods(t *testing.T) (pods []*pod) {
 				host:   fmt.Sprintf("%s-%d.%s.%s.svc", set.Metadata.Name, ordinal, set.Spec.ServiceName, set.Metadata.Namespace),
 				labels: map[string]string{"apps.kubernetes.io/pod-index": fmt.Sprint(ordinal), "topology.kubernetes.io/zone": fmt.Sprint("zone-", ordinal%3)},
 			}
+			p.configMaps = configMaps
 			for _, port := range p.spec.Containers[0].Ports {
 				p.addresses[port.Name] = reserveAddress(t)
 			}
@@ -262,6 +284,7 @@ func TestNodesRunWithTheArgumentsAndProbesOfTheKubernetesManifest(t *testing.T) 
 	}
 	runAsAdmin("partition create p --group 1")
 	runAsAdmin("put p key first")
+	clear(pods[0].configMaps)
 	waitUntil(t, func() error {
 		if status := runAsAdmin("status --json"); strings.Count(status, `"zone": "zone-`) != len(pods) {
 			return fmt.Errorf("the status lacks a node or its zone:\n%s", status)

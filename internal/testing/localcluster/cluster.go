@@ -6,6 +6,7 @@
 //	layout.json          the cluster ID and the nodes' ports; durable before any node starts
 //	cluster.json         the running nodes, for scripts; written once the cluster is ready
 //	certs/               the CA and a certificate directory for each role, if TLS is enabled
+//	permits/ID/          a control node's one-time permit for a new cluster
 //	node-ID/             a node's data directory
 //	node-ID.log          its standard output and standard error
 //	node-ID.faults.json  its fault file, if faults are enabled
@@ -40,9 +41,6 @@ import (
 
 // DescriptionFile is the name of the file that describes a ready cluster to scripts.
 const DescriptionFile = "cluster.json"
-
-// NewClusterVariable is set in the environment of a new cluster's first processes, for node.Config.IsNewCluster.
-const NewClusterVariable = "BULKMOVER_NEW_LOCAL_CLUSTER"
 
 // Config describes a cluster.
 type Config struct {
@@ -183,12 +181,14 @@ func (c *Cluster) startNodes() error {
 	if err := removeIfPresent(filepath.Join(c.config.Directory, DescriptionFile)); err != nil {
 		return err
 	}
-	var variables []string
-	if _, err := os.Stat(filepath.Join(c.config.Directory, layoutFile)); errors.Is(err, fs.ErrNotExist) {
-		variables = []string{NewClusterVariable + "=1"}
-	}
+	_, layoutError := os.Stat(filepath.Join(c.config.Directory, layoutFile))
 	if err := c.prepareLayout(); err != nil {
 		return err
+	}
+	if errors.Is(layoutError, fs.ErrNotExist) {
+		if err := c.writePermits(); err != nil {
+			return err
+		}
 	}
 	if err := c.issueCertificates(); err != nil {
 		return err
@@ -199,7 +199,24 @@ func (c *Cluster) startNodes() error {
 				return err
 			}
 		}
-		if err := c.startNodeLocked(node, variables...); err != nil {
+		if err := c.startNodeLocked(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) getPermitDirectory(nodeID uint64) string {
+	return filepath.Join(c.config.Directory, "permits", strconv.FormatUint(nodeID, 10))
+}
+
+// writePermits replaces any permits of an earlier layout.
+func (c *Cluster) writePermits() error {
+	for id := uint64(1); id <= nodesPerGroup; id++ {
+		if err := os.RemoveAll(c.getPermitDirectory(id)); err != nil {
+			return err
+		}
+		if err := servernode.WriteClusterPermit(c.getPermitDirectory(id), c.layout.ClusterID, id); err != nil {
 			return err
 		}
 	}

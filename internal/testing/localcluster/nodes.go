@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	servernode "github.com/porchester-graph/bulkmover/internal/server/node"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 )
 
@@ -16,14 +17,17 @@ const faultTimeout = 10 * time.Second
 var errStopped = errors.New("the local cluster is stopped")
 
 // StartNode starts a node that is down. It does not wait for the node to become ready.
-func (c *Cluster) StartNode(id uint64) error {
+func (c *Cluster) StartNode(id uint64) error { return c.StartNodeWithVariables(id) }
+
+// StartNodeWithVariables is StartNode with more environment variables, each of the form NAME=VALUE.
+func (c *Cluster) StartNodeWithVariables(id uint64, variables ...string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node, err := c.getNodeLocked(id)
 	if err != nil {
 		return err
 	}
-	return c.startNodeLocked(node)
+	return c.startNodeLocked(node, variables...)
 }
 
 // SetBinary selects the executable for the later starts of a node, which need not exist yet. path must be absolute.
@@ -40,6 +44,8 @@ func (c *Cluster) startNodeLocked(node Node, variables ...string) error {
 	if node.PID != 0 {
 		return fmt.Errorf("node %d is already running with PID %d", node.ID, node.PID)
 	}
+	// An earlier release would refuse the flag.
+	variables = append(variables, servernode.PermitDirectoryVariable+"="+c.getPermitDirectory(node.ID))
 	process, err := startProcess(node, variables, func(err error) {
 		c.mutex.Lock()
 		isReady := c.isReady

@@ -15,6 +15,17 @@ import (
 // rebootWithOtherVolumes is swapVolumes across a restart of the hosts.
 func (c *testCluster) rebootWithOtherVolumes(groups ...uint64) {
 	c.t.Helper()
+	c.rebootAndSwapVolumes(c.StartNode, groups...)
+}
+
+// rebootAsNewCluster is rebootWithOtherVolumes for nodes whose environment still has the permit of their first start.
+func (c *testCluster) rebootAsNewCluster(groups ...uint64) {
+	c.t.Helper()
+	c.rebootAndSwapVolumes(func(id uint64) error { return c.StartNodeWithVariables(id, "BULKMOVER_NEW_CLUSTER=1") }, groups...)
+}
+
+func (c *testCluster) rebootAndSwapVolumes(startNode func(id uint64) error, groups ...uint64) {
+	c.t.Helper()
 	var ids []uint64
 	for _, group := range groups {
 		ids = append(ids, listInitialMembers(group)...)
@@ -22,7 +33,26 @@ func (c *testCluster) rebootWithOtherVolumes(groups ...uint64) {
 	c.applyToNodes(c.KillNode, ids...)
 	c.applyToNodes(c.rebootHost, ids...)
 	c.applyToNodes(c.swapDataDirectory, ids...)
-	c.applyToNodes(c.StartNode, ids...)
+	c.applyToNodes(startNode, ids...)
+}
+
+func TestClusterWithoutItsVolumesDeniesAndAcceptsNothing(t *testing.T) {
+	c := startCluster(t)
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRecord("key", "value")
+	c.rebootWithOtherVolumes(allGroups...)
+	const expectedText = "has no permit for a new cluster"
+	c.waitForConflict(expectedText)
+	for _, id := range listInitialMembers(sourceGroup) {
+		c.waitForLogText(id, expectedText)
+	}
+	for _, command := range []string{"get resident key", "partition create resident --group 1", "partition list", "move status 1"} {
+		c.requireCommandFailure("still unavailable", "%s --retry-timeout 1s", command)
+	}
+	c.requireNoLog(slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))...)
+
+	c.rebootWithOtherVolumes(allGroups...)
+	records.checkRecords(sourceGroup)
 }
 
 // A move needs no control group, so a destination that has formed under an empty one would take it, and the source's copy would be deleted.
@@ -32,10 +62,10 @@ func TestRunningMoveDoesNotEnterAGroupOfAnEmptyControlGroup(t *testing.T) {
 		"the source is cut off": func(c *testCluster) {
 			otherIDs := slices.Concat(listInitialMembers(controlGroup), listInitialMembers(destinationGroup))
 			c.setFaults(faultinject.Faults{BlockOutbound: otherIDs}, listInitialMembers(sourceGroup)...)
-			c.rebootWithOtherVolumes(controlGroup, destinationGroup)
+			c.rebootAsNewCluster(controlGroup, destinationGroup)
 		},
 		"the source gets its volumes first": func(c *testCluster) {
-			c.rebootWithOtherVolumes(allGroups...)
+			c.rebootAsNewCluster(allGroups...)
 			c.waitUntil(func() error { return c.tryCommand("partition create other --group %d", sourceGroup) })
 			c.waitUntil(func() error {
 				return checkCondition(c.getGroupStatus(destinationGroup).Inventory.Registry != nil, "the destination has no registry")
@@ -78,7 +108,7 @@ func (c *testCluster) startBlockedMove(partition string) uint64 {
 	return id
 }
 
-// A cluster that starts without any volume is a new one, and is finalized. The control group then gets its volumes back first.
+// A cluster that starts with a permit and without any volume is a new one, and is finalized. The control group then gets its volumes back first.
 func TestGroupsOfAnEmptyControlGroupDoNotReplaceTheRecordedOnes(t *testing.T) {
 	c := startUnfinalizedCluster(t)
 	records := c.newRecordSet("resident", sourceGroup)
@@ -86,7 +116,7 @@ func TestGroupsOfAnEmptyControlGroupDoNotReplaceTheRecordedOnes(t *testing.T) {
 	c.waitUntilRecorded(slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))...)
 	c.waitUntilStored()
 
-	c.rebootWithOtherVolumes(allGroups...)
+	c.rebootAsNewCluster(allGroups...)
 	for _, name := range []string{"a", "b", "c"} {
 		c.waitUntil(func() error { return c.tryCommand("partition create %s --group %d", name, sourceGroup) })
 	}
