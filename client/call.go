@@ -174,12 +174,11 @@ func (c *call) run(ctx context.Context) error {
 // prepareAttempt obtains the write position and the fence of the call's range. Its error ends the call.
 func (c *call) prepareAttempt(ctx context.Context) error {
 	c.selectRange()
-	if c.write != nil && c.write.positionRange != c.partition && !c.write.isSupplied && !c.mayHaveApplied {
-		if err := c.refreshWritePosition(ctx); err != nil {
+	if c.write != nil && !c.write.isSupplied && !c.mayHaveApplied && c.write.positionEntry != c.client.getPartitionEntry(c.partition) {
+		var err error
+		if c.write.positionEntry, err = c.selectRangeWithPosition(ctx); err != nil {
 			return err
 		}
-		c.selectRange()
-		c.write.positionRange = c.partition
 	}
 	return c.attachFence(ctx)
 }

@@ -3,8 +3,8 @@
 // A Client is safe for concurrent use. It caches the group of each partition and the leader of each
 // group, follows redirects, and needs the control group only for partitions that it has not seen.
 //
-// The client hides that a partition is split into ranges, except that a MultiGet or a
-// Snapshot is then atomic only for each range.
+// The client hides that a partition is split into ranges, except that a Snapshot then has one version
+// of each range, and that a MultiGet is refused as retryable while its keys in several ranges keep changing.
 //
 // Every call is linearizable, and a write that returns nil is durable on a majority of its group.
 // A failed write matches exactly one of [ErrRetryable], [ErrInvalid] and [ErrOutcomeUnknown]. The
@@ -52,6 +52,7 @@ type Client struct {
 
 	rangeTables sync.Map   // name of a split partition -> rangeTable
 	rangeMutex  sync.Mutex // serializes the changes of rangeTables
+	creationIDs sync.Map   // name of a partition -> the creation ID to which its rangeTable belongs
 
 	// backoffCount is the number of calls that sleep between two rounds, other than after REASON_OVERLOADED.
 	backoffCount atomic.Int64

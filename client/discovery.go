@@ -81,11 +81,17 @@ func (c *Client) discoverRoute(partition string, candidates []*node, expected *p
 	return discovered
 }
 
-// sampleDataNodes returns up to maxProbedNodes random nodes of the cached data groups.
-func (c *Client) sampleDataNodes() (nodes []*node) {
+// listDataNodes returns the nodes of the cached data groups.
+func (c *Client) listDataNodes() (nodes []*node) {
 	for _, cached := range c.groups.Range {
 		nodes = append(nodes, *cached.(*group).nodes.Load()...)
 	}
+	return nodes
+}
+
+// sampleDataNodes returns up to maxProbedNodes random nodes of the cached data groups.
+func (c *Client) sampleDataNodes() []*node {
+	nodes := c.listDataNodes()
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes[:min(len(nodes), maxProbedNodes)]
 }

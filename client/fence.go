@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -28,22 +29,26 @@ type FencedWriter struct {
 	// isShared is true for a writer from NewSharedFencedWriter.
 	isShared bool
 	ranges   sync.Map // start key -> *rangeFence
+	// unfencedBatches holds each batch that is given up, until an AdvanceFence has begun after that and ended in the range
+	// of its key. Whichever range an attempt addressed, only the present fence of that range lets it apply.
+	unfencedBatches sync.Map // *unfencedBatch -> nil
 	// suggestedBatchBytes is from the latest response.
 	suggestedBatchBytes atomic.Uint32
 }
+
+// unfencedBatch is a batch that may still apply. key is that of its first mutation.
+type unfencedBatch struct{ key []byte }
 
 // rangeFence is the state of a FencedWriter for the range that starts at startKey.
 type rangeFence struct {
 	writer   *FencedWriter
 	startKey []byte
 	// fence is nil if the next attempt must advance the fence, which it does while it holds advanceLock. Unless isShared,
-	// it is a fence that no other writer has obtained, and that no batch carries which was given up.
+	// it is a fence that no other writer has obtained. Any other range refuses it, so an outdated startKey costs one attempt.
 	fence       atomic.Pointer[bulkmoverpb.AdvanceFenceResponse]
 	advanceLock *semaphore.Weighted
 	// holdMs is the hold_ms of the next AdvanceFence.
 	holdMs atomic.Uint32
-	// hasUnknownOutcome is set from the end of a batch that is given up until the writer has advanced the fence.
-	hasUnknownOutcome atomic.Bool
 }
 
 // NewFencedWriter advances the fence of partition and returns a writer for it.
@@ -107,11 +112,10 @@ func (w *FencedWriter) sendBatch(ctx context.Context, request *bulkmoverpb.Batch
 	batch.fenced = &fencedAttempt{writer: w}
 	batch.routeByKey(request.Mutations[0].Key)
 	err := batch.run(ctx)
-	if attempt := batch.fenced; err == nil {
+	if err == nil {
 		w.suggestedBatchBytes.Store(response.SuggestedBatchBytes)
 	} else if errors.Is(err, ErrOutcomeUnknown) {
-		attempt.state.hasUnknownOutcome.Store(true)
-		attempt.state.fence.CompareAndSwap(attempt.fence, nil)
+		w.unfencedBatches.Store(&unfencedBatch{key: bytes.Clone(request.Mutations[0].Key)}, nil)
 	}
 	return batch.hasCrossedBoundary(err), err
 }
@@ -122,43 +126,74 @@ func (w *FencedWriter) GetSuggestedBatchBytes() int { return int(w.suggestedBatc
 
 // obtainFence returns the writer's fence, and first advances it if needed. Its retry timeout counts from startedAt.
 func (r *rangeFence) obtainFence(ctx context.Context, startedAt time.Time) (*bulkmoverpb.AdvanceFenceResponse, error) {
-	w := r.writer
 	if fence := r.fence.Load(); fence != nil {
 		return fence, nil
 	}
-	if err := r.advanceLock.Acquire(ctx, 1); err != nil {
-		return nil, newCallError(bulkmoverpb.NewUnavailable("the writer has not advanced its fence yet"), false, err)
+	if err := r.acquireAdvanceLock(ctx); err != nil {
+		return nil, err
 	}
 	defer r.advanceLock.Release(1)
 	if fence := r.fence.Load(); fence != nil {
 		return fence, nil
 	}
+	return r.advanceFence(ctx, r.startKey, startedAt)
+}
+
+func (r *rangeFence) acquireAdvanceLock(ctx context.Context) error {
+	if err := r.advanceLock.Acquire(ctx, 1); err != nil {
+		return newCallError(bulkmoverpb.NewUnavailable("the writer has not advanced its fence yet"), false, err)
+	}
+	return nil
+}
+
+// advanceFence calls AdvanceFence at the range that holds key, which the client expects to be r. It requires advanceLock.
+func (r *rangeFence) advanceFence(ctx context.Context, key []byte, startedAt time.Time) (*bulkmoverpb.AdvanceFenceResponse, error) {
+	w := r.writer
 	request := &bulkmoverpb.AdvanceFenceRequest{Partition: w.partition, HoldMs: r.holdMs.Load(), IsShared: w.isShared, IsForRange: true}
-	hasUnknownOutcome := r.hasUnknownOutcome.Load()
-	if hasUnknownOutcome && w.isShared {
-		request.HoldMs = 0 // A shared request for a hold can return the current fence, which that batch carries.
+	unfenced := w.listUnfencedBatches()
+	if len(unfenced) > 0 && w.isShared {
+		request.HoldMs = 0 // A shared request for a hold can return the current fence, which such a batch carries.
 	}
 	response := &bulkmoverpb.AdvanceFenceResponse{}
 	advance := w.client.newCall(bulkmoverpb.KV_AdvanceFence_FullMethodName, kindIdempotentWrite, w.partition,
 		request, response)
 	advance.startedAt = startedAt
-	advance.routeByKey(r.startKey)
-	if err := advance.run(ctx); err != nil {
+	if err := advance.runAtRange(ctx, key, func() {}); err != nil {
 		return nil, err
 	}
 	r.holdMs.CompareAndSwap(request.HoldMs, 0)
-	r.hasUnknownOutcome.CompareAndSwap(hasUnknownOutcome, false)
-	r.fence.Store(response)
+	if w.getRangeFence(response.Bounds.GetStartKey()).fence.Store(response); bytes.Equal(key, r.startKey) {
+		r.fence.Store(response)
+	}
+	for _, batch := range unfenced {
+		// A writer that names one range reaches no other, and that range refuses a key outside its bounds.
+		if response.Bounds.ContainsKey(batch.key) || advance.routedPartition == "" {
+			w.unfencedBatches.Delete(batch)
+		}
+	}
 	return response, nil
 }
 
-// fenceUnknownOutcomes advances the fence of each range in which the writer has given up a batch.
+func (w *FencedWriter) listUnfencedBatches() (batches []*unfencedBatch) {
+	for batch := range w.unfencedBatches.Range {
+		batches = append(batches, batch.(*unfencedBatch))
+	}
+	return batches
+}
+
+// fenceUnknownOutcomes advances the fence of each range that holds the keys of a batch which the writer has given up.
 func (w *FencedWriter) fenceUnknownOutcomes(ctx context.Context, startedAt time.Time) error {
-	for _, value := range w.ranges.Range {
-		if state := value.(*rangeFence); state.hasUnknownOutcome.Load() {
-			if _, err := state.obtainFence(ctx, startedAt); err != nil {
-				return err
-			}
+	for _, batch := range w.listUnfencedBatches() {
+		state := w.getRangeFence(w.client.getRangeTable(w.partition).findRange(w.partition, batch.key).startKey)
+		err := state.acquireAdvanceLock(ctx)
+		if err != nil {
+			return err
+		}
+		if _, isUnfenced := w.unfencedBatches.Load(batch); isUnfenced {
+			_, err = state.advanceFence(ctx, batch.key, startedAt)
+		}
+		if state.advanceLock.Release(1); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -180,9 +215,10 @@ func (c *call) attachFence(ctx context.Context) error {
 		return nil
 	}
 	state := c.fenced.writer.getRangeFence(c.rangeStartKey)
-	fence, err := state.obtainFence(ctx, c.startedAt)
+	var fence *bulkmoverpb.AdvanceFenceResponse
+	err := c.fenced.writer.fenceUnknownOutcomes(ctx, c.startedAt)
 	if err == nil {
-		err = c.fenced.writer.fenceUnknownOutcomes(ctx, c.startedAt)
+		fence, err = state.obtainFence(ctx, c.startedAt)
 	}
 	if failure, hasFailed := errors.AsType[*callError](err); hasFailed {
 		// The error's class must describe the batch, not the AdvanceFence.

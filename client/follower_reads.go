@@ -107,7 +107,10 @@ func copyForFollower(request any) (_ proto.Message, key []byte) {
 		return &bulkmoverpb.GetRequest{Partition: r.Partition, Key: r.Key, AllowsFollower: true}, r.Key
 	case *bulkmoverpb.MultiGetRequest:
 		if len(r.Keys) > 0 {
-			return &bulkmoverpb.MultiGetRequest{Partition: r.Partition, Keys: r.Keys, AllowsFollower: true}, r.Keys[0]
+			return &bulkmoverpb.MultiGetRequest{
+				Partition: r.Partition, Keys: r.Keys, AllowsFollower: true,
+				RequestsChangeToken: r.RequestsChangeToken, ChangeToken: r.ChangeToken,
+			}, r.Keys[0]
 		}
 	case *bulkmoverpb.ScanRequest:
 		return &bulkmoverpb.ScanRequest{

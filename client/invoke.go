@@ -77,7 +77,7 @@ var methodKinds = map[string]callKind{
 
 // Invoke routes a call of the KV, Directory or Admin service to the node that serves it. The gRPC
 // status of its error is the server's, with its details.
-func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) (err error) {
 	kind, ok := methodKinds[method]
 	if !ok {
 		return newCallError(bulkmoverpb.NewInvalid("method %s is not part of the KV, Directory or Admin service",
@@ -101,7 +101,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	}
 	routed := c.newCall(method, kind, "", request, response)
 	routed.options = options
-	defer c.expireWritePosition(method, request)
+	defer func() { c.forgetChangedPartition(method, request, err) }()
 	if ordered, ok := request.(sequencedRequest); ok && kind != kindRead && needsSequenceNumber(ordered) {
 		return runInSequence(ctx, routed, ordered)
 	}
@@ -123,12 +123,12 @@ func (c *Client) invokeData(ctx context.Context, method, partition string, reque
 	}
 	switch request := request.(type) {
 	case *bulkmoverpb.MultiGetRequest:
-		if results, isExpected := response.(*bulkmoverpb.MultiGetResponse); isExpected && len(request.Keys) > 0 {
+		if results, isExpected := response.(*bulkmoverpb.MultiGetResponse); isExpected && len(request.Keys) > 0 && !request.RequestsChangeToken {
 			return c.invokeMultiGet(ctx, request, results, options)
 		}
 	case *bulkmoverpb.ScanRequest:
 		if page, isExpected := response.(*bulkmoverpb.ScanResponse); isExpected {
-			return skipEmptyPages(request, page, func(request *bulkmoverpb.ScanRequest) error { return send(request) })
+			return skipEmptyPages(request, page, nil, func(request *bulkmoverpb.ScanRequest) error { return send(request) })
 		}
 	}
 	return send(request)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -15,7 +16,8 @@ func (c *Client) Get(ctx context.Context, partition string, key []byte) (value [
 	return response.GetValue(), response.GetFound(), err
 }
 
-// MultiGet returns one result per key, in order, from one snapshot of each range.
+// MultiGet returns one result per key, in order, from one instant. It returns ErrRetryable if keys in two or more ranges
+// keep changing while it reads them.
 func (c *Client) MultiGet(ctx context.Context, partition string, keys [][]byte) ([]*bulkmoverpb.GetResponse, error) {
 	response, err := bulkmoverpb.NewKVClient(c).MultiGet(ctx,
 		&bulkmoverpb.MultiGetRequest{Partition: partition, Keys: keys})
@@ -71,7 +73,7 @@ func (c *Client) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*b
 
 // ScanAll iterates over the records that request selects, in key order. request.Limit, unless 0,
 // bounds their total number. Each page is one linearizable read, fetched while the previous one is
-// consumed; only Snapshot.ScanAll reads them all at one version. An error is the last item.
+// consumed; only Snapshot.ScanAll reads each range at one version. An error is the last item.
 func (c *Client) ScanAll(ctx context.Context, request *bulkmoverpb.ScanRequest) iter.Seq2[*bulkmoverpb.Record, error] {
 	return scanAllPages(ctx, c.Scan, request)
 }
@@ -82,7 +84,7 @@ func scanAllPages(ctx context.Context, scan scanFunction, request *bulkmoverpb.S
 	return func(yield func(*bulkmoverpb.Record, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		for pending := prefetchPage(ctx, scan, request); pending != nil; {
+		for pending := prefetchPage(ctx, scan, cmp.Or(request, &bulkmoverpb.ScanRequest{})); pending != nil; {
 			page := <-pending
 			if page.err != nil {
 				yield(nil, page.err)

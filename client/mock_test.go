@@ -31,6 +31,8 @@ type mockNode struct {
 	counts   sync.Map // method name -> *atomic.Int64
 	// These are the answer to GetWritePosition, which does not reach handler.
 	writePosition atomic.Uint64
+	// isSplit gives that answer the bounds in testBoundsByName.
+	isSplit atomic.Bool
 	// isEarlierRelease makes the node lack GetWritePosition and GetSequenceNumber.
 	isEarlierRelease atomic.Bool
 	// isControlNode makes the node refuse every KV call, so that no search mistakes it for the owner of a partition.
@@ -119,7 +121,11 @@ func (n *mockNode) callHandler(ctx context.Context, method string, request any) 
 		return bulkmoverpb.UnimplementedKVServer{}.GetWritePosition(ctx, nil)
 	}
 	if method == "GetWritePosition" {
-		return &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}, nil
+		response := &bulkmoverpb.GetWritePositionResponse{WritePosition: n.writePosition.Load()}
+		if n.isSplit.Load() {
+			response.Bounds = testBoundsByName[request.(*bulkmoverpb.GetWritePositionRequest).Partition]
+		}
+		return response, nil
 	}
 	if method == "GetSequenceNumber" {
 		return &bulkmoverpb.GetSequenceNumberResponse{SequenceNumber: uint64(n.getCounter(method).Load())}, nil

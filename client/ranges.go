@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -17,10 +18,18 @@ import (
 )
 
 // A range has its own name, and the client routes it as it does a partition. Its start never changes, and its owner
-// refuses every key outside its bounds. A stale rangeTable can therefore cause a refusal, but never a wrong answer.
+// refuses every key outside its bounds.
+//
+// A rangeTable only selects where a request goes first. It can lack boundaries or have outdated ones, and another call can
+// add or remove any of them at any time. Only an owner's answer shows which keys a request has covered, so a request without
+// a key uses runAtRange. See journal/audit-range-tables.md.
 
-// maxVisitResetCount bounds the merges that one visitRanges passes.
-const maxVisitResetCount = 8
+// maxTableChangeCount bounds how often an operation starts again because a boundary has disappeared.
+const maxTableChangeCount = 8
+
+func newRangesChangedError(partition string) error {
+	return newCallError(bulkmoverpb.NewUnavailable("the ranges of partition %q keep changing", partition), false, nil)
+}
 
 // keyRange is one range of a partition. It ends where the next one starts.
 type keyRange struct {
@@ -108,6 +117,39 @@ func (c *Client) forgetRanges(name string) {
 	c.rangeMutex.Lock()
 	defer c.rangeMutex.Unlock()
 	c.rangeTables.Delete(messagepb.GetPartitionName(name))
+	c.creationIDs.Delete(name) // Only a partition's own name has one.
+}
+
+// forgetPartition removes what the client knows of the ranges of a partition that has been dropped. With a write position
+// of that partition, a write could not be repeated after a lost attempt.
+func (c *Client) forgetPartition(partition string) {
+	c.rangeMutex.Lock()
+	defer c.rangeMutex.Unlock()
+	for _, known := range c.getRangeTable(partition) {
+		c.partitions.Delete(known.name)
+	}
+	c.rangeTables.Delete(partition)
+	if entry, isCached := c.partitions.Load(partition); isCached {
+		entry.(*partitionEntry).writePosition.expiresAfter.Store(0)
+	}
+}
+
+// forgetChangedPartition calls forgetPartition if request, which has ended with err, can have created or dropped one.
+func (c *Client) forgetChangedPartition(method string, request any, err error) {
+	named, hasName := request.(interface{ GetName() string })
+	if hasName && (err == nil || errors.Is(err, ErrOutcomeUnknown)) &&
+		(method == bulkmoverpb.Admin_CreatePartition_FullMethodName || method == bulkmoverpb.Admin_DropPartition_FullMethodName) {
+		c.forgetPartition(named.GetName())
+	}
+}
+
+// recordCreationID takes the creation ID from a lookup of the range with name. It is 0 if the directory has sent none.
+func (c *Client) recordCreationID(name string, creationID uint64) {
+	if partition := messagepb.GetPartitionName(name); creationID != 0 {
+		if previous, isKnown := c.creationIDs.Swap(partition, creationID); isKnown && previous != creationID {
+			c.forgetPartition(partition)
+		}
+	}
 }
 
 // refreshRanges lists the ranges of the partition of name, if the directory has more than the client knows. Otherwise
@@ -141,6 +183,10 @@ func getRoutingKey(request any) (key []byte, hasKey bool) {
 		GetMutations() []*bulkmoverpb.Mutation
 	}:
 		return request.GetMutations()[0].Key, true
+	case *bulkmoverpb.MultiGetRequest:
+		if len(request.Keys) > 0 {
+			return request.Keys[0], true
+		}
 	case *bulkmoverpb.ScanRequest:
 		return getScanStart(request), true
 	}
@@ -206,10 +252,8 @@ func (c *call) recordBounds(result *outcome) (isRedirected bool) {
 		return true
 	}
 	bounds := result.refusal.GetRangeBounds()
-	if response, hasBounds := c.response.(interface {
-		GetBounds() *bulkmoverpb.RangeBounds
-	}); hasBounds && result.err == nil {
-		bounds = response.GetBounds()
+	if result.err == nil {
+		bounds = c.getResponseBounds()
 	}
 	if bounds == nil || c.routedPartition == "" {
 		return false
@@ -224,13 +268,37 @@ func (c *call) recordBounds(result *outcome) (isRedirected bool) {
 	upper := c.client.getPartitionEntry(messagepb.FormatRangeName(c.routedPartition, bounds.EndKey))
 	upper.route.CompareAndSwap(nil, &partitionRoute{group: c.route.group})
 	c.client.addBoundaries(c.routedPartition, bounds.EndKey)
-	if result.err == nil || bytes.Compare(c.routingKey, bounds.EndKey) < 0 {
+	if result.err == nil {
 		return false
 	}
-	c.client.startLookup(c.entry, nil, refreshInterval)
+	if c.client.startLookup(c.entry, nil, refreshInterval); bytes.Compare(c.routingKey, bounds.EndKey) < 0 {
+		return false
+	}
 	result.err = bulkmoverpb.NewUnavailable("partition %q has been split", c.routedPartition)
 	result.refusal = bulkmoverpb.GetRefusal(result.err)
 	return true
+}
+
+// getResponseBounds returns nil if the response has no bounds.
+func (c *call) getResponseBounds() *bulkmoverpb.RangeBounds {
+	if response, hasBounds := c.response.(interface {
+		GetBounds() *bulkmoverpb.RangeBounds
+	}); hasBounds {
+		return response.GetBounds()
+	}
+	return nil
+}
+
+// runAtRange runs a call whose request has no key, and whose response has bounds, until the range that holds key has
+// answered. It calls discard after the answer of a lower range, whose bounds have added a boundary to the table.
+func (c *call) runAtRange(ctx context.Context, key []byte, discard func()) error {
+	c.routeByKey(key)
+	for template := *c; ; *c = template {
+		if err := c.run(ctx); err != nil || c.routedPartition == "" || c.getResponseBounds().ContainsKey(key) {
+			return err
+		}
+		discard()
+	}
 }
 
 // offerRouteToLowerRange follows the removal of the addressed range's boundary. A merge joins two ranges of one group, so a
@@ -263,7 +331,7 @@ func visitRanges(visit func(startKey []byte) (*bulkmoverpb.RangeBounds, error), 
 		switch {
 		case err != nil:
 			return err
-		case !bytes.Equal(bounds.GetStartKey(), startKey) && resetCount < maxVisitResetCount:
+		case !bytes.Equal(bounds.GetStartKey(), startKey) && resetCount < maxTableChangeCount:
 			reset()
 			startKey, resetCount = nil, resetCount+1
 			continue

@@ -4,10 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
@@ -23,14 +21,15 @@ func runByRange[Element any](
 ) error {
 	var sendParts func(parts [][]Element) error
 	sendParts = func(parts [][]Element) error {
-		if len(parts) == 1 {
-			isSplit, err := send(ctx, parts[0])
-			if !isSplit {
+		for attemptCount := 0; len(parts) == 1; attemptCount++ {
+			// Another call can remove the boundary that a refusal has added.
+			if attemptCount == maxTableChangeCount {
+				return newRangesChangedError(partition)
+			}
+			if isSplit, err := send(ctx, parts[0]); !isSplit {
 				return err
 			}
-			if parts = divideByRange(c.getRangeTable(partition), parts[0], getKey); len(parts) == 1 {
-				return err
-			}
+			parts = divideByRange(c.getRangeTable(partition), parts[0], getKey)
 		}
 		// A failed part does not cancel the others, whose outcomes would then be unknown.
 		var calls errgroup.Group
@@ -61,52 +60,14 @@ func (c *call) hasCrossedBoundary(err error) bool {
 	return err != nil && c.routedPartition != "" && c.last.refusal.GetRangeBounds() != nil
 }
 
-// invokeMultiGet reads the keys of each range from one snapshot of it.
-func (c *Client) invokeMultiGet(
-	ctx context.Context, request *bulkmoverpb.MultiGetRequest, response *bulkmoverpb.MultiGetResponse, options []grpc.CallOption,
-) error {
-	indexes, results := make([]int, len(request.Keys)), make([]*bulkmoverpb.GetResponse, len(request.Keys))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	var totalBytes atomic.Int64
-	getKey := func(index int) []byte { return request.Keys[index] }
-	err := runByRange(ctx, c, request.Partition, indexes, getKey, func(ctx context.Context, part []int) (bool, error) {
-		partRequest, partResponse := request, &bulkmoverpb.MultiGetResponse{}
-		if len(part) < len(indexes) {
-			partRequest = copyWithPartition(request, request.Partition)
-			partRequest.Keys = nil
-			for _, index := range part {
-				partRequest.Keys = append(partRequest.Keys, getKey(index))
-			}
-		}
-		read := c.newCall(bulkmoverpb.KV_MultiGet_FullMethodName, kindRead, request.Partition, partRequest, partResponse)
-		read.options = options
-		read.routeByKey(partRequest.Keys[0])
-		if err := read.run(ctx); err != nil {
-			return read.hasCrossedBoundary(err), err
-		}
-		for partIndex, result := range partResponse.Results[:min(len(part), len(partResponse.Results))] {
-			if totalBytes.Add(int64(len(partRequest.Keys[partIndex])+len(result.Value))) > bulkmoverpb.MaxBatchBytes {
-				return false, newCallError(bulkmoverpb.NewInvalid("the records of the MultiGet exceed the limit of %d bytes",
-					bulkmoverpb.MaxBatchBytes), false, nil)
-			}
-			results[part[partIndex]] = result
-		}
-		return false, nil
-	})
-	if err == nil {
-		response.Results = results
-	}
-	return err
-}
-
-// skipEmptyPages repeats scan, which fills response, while a page ends at the end of a range without any record.
+// skipEmptyPages repeats scan, which fills response, while a page ends without any record at the end of a range, and the
+// next one starts within bounds. Those are nil for all keys.
 func skipEmptyPages(
-	request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse, scan func(*bulkmoverpb.ScanRequest) error,
+	request *bulkmoverpb.ScanRequest, response *bulkmoverpb.ScanResponse, bounds *bulkmoverpb.RangeBounds,
+	scan func(*bulkmoverpb.ScanRequest) error,
 ) error {
 	for {
-		if err := scan(request); err != nil || len(response.Records) > 0 || len(response.NextKey) == 0 {
+		if err := scan(request); err != nil || len(response.Records) > 0 || len(response.NextKey) == 0 || !bounds.ContainsKey(response.NextKey) {
 			return err
 		}
 		request = copyWithPartition(request, request.Partition)

@@ -185,7 +185,10 @@ func TestMultiGetIsDividedAndKeepsItsOrder(t *testing.T) {
 		cluster := startMockCluster(t)
 		c := cluster.newWarmClient(t)
 		cluster.source.setLeader(0, serveRanges(func(_ *bulkmoverpb.RangeBounds, request any) proto.Message {
-			response := &bulkmoverpb.MultiGetResponse{}
+			response := &bulkmoverpb.MultiGetResponse{ChangeToken: []byte("token")}
+			if response.IsUnchanged = len(request.(*bulkmoverpb.MultiGetRequest).ChangeToken) > 0; response.IsUnchanged {
+				return response
+			}
 			for _, key := range listRequestKeys(request) {
 				response.Results = append(response.Results, &bulkmoverpb.GetResponse{Found: true, Value: key})
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // directoryTimeout is how long a lookup retries the control group before it asks other nodes.
@@ -118,6 +119,7 @@ func (c *Client) runLookup(entry *partitionEntry, obsolete *partitionRoute) outc
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	err := directoryCall.run(ctx)
+	c.recordCreationID(entry.name, route.CreationId)
 	c.refreshRanges(ctx, entry.name, route.RangeCount)
 	cancel()
 	if err == nil && isDataRoute(route) {
@@ -134,6 +136,10 @@ func (c *Client) runLookup(entry *partitionEntry, obsolete *partitionRoute) outc
 	cached, candidates := entry.route.Load(), c.getNodes(c.endpoints)
 	if cached != nil {
 		candidates = slices.Concat(*cached.group.nodes.Load(), candidates)
+	}
+	if messagepb.IsRangeName(entry.name) {
+		// A range is in the group that split it off, or that group redirects. Its parent may have left since.
+		candidates = append(candidates, c.listDataNodes()...)
 	}
 	if discovered := c.discoverRoute(entry.name, candidates, cached); discovered != nil {
 		entry.offerRoute(discovered, cached)

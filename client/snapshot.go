@@ -52,16 +52,11 @@ func (c *Client) OpenSnapshot(ctx context.Context, partition string) (*Snapshot,
 
 // OpenRangeSnapshot is OpenSnapshot for the range that holds key. It needs no other range, and refuses a page that starts in one.
 func (c *Client) OpenRangeSnapshot(ctx context.Context, partition string, key []byte) (*Snapshot, error) {
-	for {
-		part, err := c.openRangeSnapshot(ctx, partition, key)
-		if err != nil {
-			return nil, err
-		}
-		if part.opened.Bounds.ContainsKey(key) || messagepb.IsRangeName(partition) {
-			return &Snapshot{partition: partition, ranges: []*rangeSnapshot{part}}, nil
-		}
-		part.close() // The response has shown the client a later boundary.
+	part, err := c.openRangeSnapshot(ctx, partition, key)
+	if err != nil {
+		return nil, err
 	}
+	return &Snapshot{partition: partition, ranges: []*rangeSnapshot{part}}, nil
 }
 
 // GetVersion returns the partition's version in the snapshot, which is the sum of its ranges' versions.
@@ -75,7 +70,8 @@ func (s *Snapshot) GetVersion() (version uint64) {
 // Scan is Client.Scan at the snapshot. request.Partition may be empty.
 func (s *Snapshot) Scan(ctx context.Context, request *bulkmoverpb.ScanRequest) (*bulkmoverpb.ScanResponse, error) {
 	response := &bulkmoverpb.ScanResponse{}
-	if err := skipEmptyPages(cmp.Or(request, &bulkmoverpb.ScanRequest{}), response, func(request *bulkmoverpb.ScanRequest) error {
+	bounds := messagepb.JoinBounds(s.ranges[0].opened.Bounds, s.ranges[len(s.ranges)-1].opened.Bounds)
+	if err := skipEmptyPages(cmp.Or(request, &bulkmoverpb.ScanRequest{}), response, bounds, func(request *bulkmoverpb.ScanRequest) error {
 		part := s.ranges[sort.Search(len(s.ranges)-1, func(index int) bool {
 			return bytes.Compare(s.ranges[index+1].opened.Bounds.GetStartKey(), getScanStart(request)) > 0
 		})]

@@ -41,18 +41,22 @@ func (c *Client) openRangeSnapshot(ctx context.Context, partition string, key []
 		return nil, newCallError(err, false, nil)
 	}
 	open := c.newCall(bulkmoverpb.KV_OpenSnapshot_FullMethodName, kindRead, partition, request, opened)
-	open.routeByKey(key)
-	if err := open.run(ctx); status.Code(err) == codes.Unimplemented {
+	if err := open.runAtRange(ctx, key, func() { c.newRangeSnapshot(open.partition, opened).close() }); status.Code(err) == codes.Unimplemented {
 		return nil, &callError{class: ErrSnapshotsUnsupported, status: status.Newf(codes.Unimplemented,
 			"a node that serves partition %q runs a release without snapshot reads; upgrade every node, or read without a snapshot",
 			partition)}
 	} else if err != nil {
 		return nil, err
 	}
-	s := &rangeSnapshot{client: c, name: open.partition, opened: opened}
-	s.ctx, s.end = context.WithCancelCause(c.ctx)
+	s := c.newRangeSnapshot(open.partition, opened)
 	go s.runRenewals()
 	return s, nil
+}
+
+func (c *Client) newRangeSnapshot(name string, opened *bulkmoverpb.OpenSnapshotResponse) *rangeSnapshot {
+	s := &rangeSnapshot{client: c, name: name, opened: opened}
+	s.ctx, s.end = context.WithCancelCause(c.ctx)
+	return s
 }
 
 func (s *rangeSnapshot) close() {

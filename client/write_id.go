@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -37,20 +38,6 @@ func (p *writePosition) isRecent() bool {
 	return int64(time.Since(processStartedAt)) < p.expiresAfter.Load()
 }
 
-// expireWritePosition makes the next write read its position, if request has created or dropped a partition. With
-// the position of a dropped partition, a write could not be repeated after a lost attempt.
-func (c *Client) expireWritePosition(method string, request any) {
-	named, hasName := request.(interface{ GetName() string })
-	if !hasName || method != bulkmoverpb.Admin_CreatePartition_FullMethodName &&
-		method != bulkmoverpb.Admin_DropPartition_FullMethodName {
-		return
-	}
-	c.forgetRanges(named.GetName())
-	if entry, isCached := c.partitions.Load(named.GetName()); isCached {
-		entry.(*partitionEntry).writePosition.expiresAfter.Store(0)
-	}
-}
-
 // identifiedWrite is the ID of a call of kindIdentifiedWrite, in the call's own copy of the request.
 type identifiedWrite struct {
 	id    bulkmoverpb.WriteID
@@ -59,17 +46,17 @@ type identifiedWrite struct {
 	isSupplied bool
 	// wasStale is true once an attempt was refused with REASON_STALE_WRITE_ID.
 	wasStale bool
-	// positionRange names the range whose write position the call has refreshed.
-	positionRange string
+	// positionEntry is that of the range whose write position the call has refreshed.
+	positionEntry *partitionEntry
 }
 
 // attachWriteID replaces the request by a copy that has the ID in c.write.
 func (c *call) attachWriteID(ctx context.Context) error {
-	if err := c.refreshWritePosition(ctx); err != nil {
+	positionEntry, err := c.selectRangeWithPosition(ctx)
+	if err != nil {
 		return err
 	}
-	c.selectRange()
-	write := &identifiedWrite{positionRange: c.partition}
+	write := &identifiedWrite{positionEntry: positionEntry}
 	if supplied := c.request.(interface{ GetWriteId() *bulkmoverpb.WriteID }).GetWriteId(); supplied != nil {
 		write.id.Position, write.id.Nonce = supplied.Position, supplied.Nonce
 		write.id.IsFirstAttempt, write.isSupplied = supplied.IsFirstAttempt, true
@@ -110,9 +97,19 @@ func copyWithWriteID(request any, id *bulkmoverpb.WriteID) any {
 	}
 }
 
-// refreshWritePosition reads the partition's write position unless it is recent, within the limits of the call.
-func (c *call) refreshWritePosition(ctx context.Context) error {
-	position := &c.client.getPartitionEntry(c.partition).writePosition
+// selectRangeWithPosition returns the entry of the call's range, once that has a recent write position. Reading one can show
+// that the key is in another range.
+func (c *call) selectRangeWithPosition(ctx context.Context) (*partitionEntry, error) {
+	for {
+		entry := c.client.getPartitionEntry(c.partition)
+		if err := c.refreshWritePosition(ctx, &entry.writePosition); err != nil || !c.selectRange() {
+			return entry, err
+		}
+	}
+}
+
+// refreshWritePosition reads position, that of the call's range, unless it is recent. The limits of the call apply.
+func (c *call) refreshWritePosition(ctx context.Context, position *writePosition) error {
 	if position.isRecent() {
 		return nil
 	}
@@ -149,6 +146,10 @@ func (c *call) updateWriteID() {
 // recordWritePosition keeps the write position of a successful call's response, if it has one.
 func (c *call) recordWritePosition() {
 	response, hasPosition := c.response.(interface{ GetWritePosition() uint64 })
+	// A relay forwards a write to the range of its key, which need not be the addressed one.
+	if bounds := c.getResponseBounds(); c.routedPartition != "" && bounds != nil && !bytes.Equal(bounds.StartKey, c.rangeStartKey) {
+		return
+	}
 	if hasPosition && c.entry != nil {
 		c.entry.writePosition.update(response.GetWritePosition(), c.attemptedAt)
 	}

@@ -40,12 +40,14 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// KV reads and writes the records of one partition. Every call is linearizable, and a snapshot is one read.
+// KV reads and writes the records of one partition. Every call is linearizable. A snapshot is one read of one range, so
+// those of a split partition's ranges are from different instants.
 //
 // A failed attempt of a write did not and will not apply if its status has a Refusal detail.
 // Without that detail its outcome is unknown. A write that has a WriteID may then be sent again.
 type KVClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	// MultiGet reads its keys at one instant. It is refused with REASON_UNAVAILABLE if keys in two or more ranges keep changing.
 	MultiGet(ctx context.Context, in *MultiGetRequest, opts ...grpc.CallOption) (*MultiGetResponse, error)
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
@@ -61,7 +63,7 @@ type KVClient interface {
 	GetWritePosition(ctx context.Context, in *GetWritePositionRequest, opts ...grpc.CallOption) (*GetWritePositionResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
-	// OpenSnapshot is one read of a whole partition, whose records ScanSnapshot then returns. One replica holds the
+	// OpenSnapshot is one read of a whole partition or range, whose records ScanSnapshot then returns. One replica holds the
 	// snapshot under a lease. Any node accepts the three calls below, and forwards them to that replica.
 	OpenSnapshot(ctx context.Context, in *OpenSnapshotRequest, opts ...grpc.CallOption) (*OpenSnapshotResponse, error)
 	// ScanSnapshot is Scan at a snapshot, and renews its lease. Calls may run concurrently. Once the snapshot has ended,
@@ -243,12 +245,14 @@ type KV_MultiplexClient = grpc.BidiStreamingClient[CallBatch, ResultBatch]
 // All implementations must embed UnimplementedKVServer
 // for forward compatibility.
 //
-// KV reads and writes the records of one partition. Every call is linearizable, and a snapshot is one read.
+// KV reads and writes the records of one partition. Every call is linearizable. A snapshot is one read of one range, so
+// those of a split partition's ranges are from different instants.
 //
 // A failed attempt of a write did not and will not apply if its status has a Refusal detail.
 // Without that detail its outcome is unknown. A write that has a WriteID may then be sent again.
 type KVServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// MultiGet reads its keys at one instant. It is refused with REASON_UNAVAILABLE if keys in two or more ranges keep changing.
 	MultiGet(context.Context, *MultiGetRequest) (*MultiGetResponse, error)
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
@@ -264,7 +268,7 @@ type KVServer interface {
 	GetWritePosition(context.Context, *GetWritePositionRequest) (*GetWritePositionResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
-	// OpenSnapshot is one read of a whole partition, whose records ScanSnapshot then returns. One replica holds the
+	// OpenSnapshot is one read of a whole partition or range, whose records ScanSnapshot then returns. One replica holds the
 	// snapshot under a lease. Any node accepts the three calls below, and forwards them to that replica.
 	OpenSnapshot(context.Context, *OpenSnapshotRequest) (*OpenSnapshotResponse, error)
 	// ScanSnapshot is Scan at a snapshot, and renews its lease. Calls may run concurrently. Once the snapshot has ended,

@@ -577,8 +577,12 @@ type MultiGetRequest struct {
 	Keys      [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// As in GetRequest.
 	AllowsFollower bool `protobuf:"varint,400,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a client that divides a MultiGet by range itself. The call is then refused unless its keys are in one range.
+	RequestsChangeToken bool `protobuf:"varint,700,opt,name=requests_change_token,json=requestsChangeToken,proto3" json:"requests_change_token,omitempty"`
+	// With requests_change_token: that of an earlier response for the same keys, which permits is_unchanged.
+	ChangeToken   []byte `protobuf:"bytes,701,opt,name=change_token,json=changeToken,proto3" json:"change_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MultiGetRequest) Reset() {
@@ -632,14 +636,32 @@ func (x *MultiGetRequest) GetAllowsFollower() bool {
 	return false
 }
 
+func (x *MultiGetRequest) GetRequestsChangeToken() bool {
+	if x != nil {
+		return x.RequestsChangeToken
+	}
+	return false
+}
+
+func (x *MultiGetRequest) GetChangeToken() []byte {
+	if x != nil {
+		return x.ChangeToken
+	}
+	return nil
+}
+
 type MultiGetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One result per requested key, in request order, from one snapshot.
+	// One result per requested key, in request order, from one instant.
 	Results []*GetResponse `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// As in GetResponse.
 	FollowerReadPercent uint32 `protobuf:"varint,400,opt,name=follower_read_percent,json=followerReadPercent,proto3" json:"follower_read_percent,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// An opaque value, if the request asks for it. A node of an earlier release returns none.
+	ChangeToken []byte `protobuf:"bytes,700,opt,name=change_token,json=changeToken,proto3" json:"change_token,omitempty"`
+	// None of the keys has been written since the read that returned the request's change_token. results is then empty.
+	IsUnchanged   bool `protobuf:"varint,701,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MultiGetResponse) Reset() {
@@ -684,6 +706,20 @@ func (x *MultiGetResponse) GetFollowerReadPercent() uint32 {
 		return x.FollowerReadPercent
 	}
 	return 0
+}
+
+func (x *MultiGetResponse) GetChangeToken() []byte {
+	if x != nil {
+		return x.ChangeToken
+	}
+	return nil
+}
+
+func (x *MultiGetResponse) GetIsUnchanged() bool {
+	if x != nil {
+		return x.IsUnchanged
+	}
+	return false
 }
 
 type PutRequest struct {
@@ -1673,7 +1709,7 @@ type OpenSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An opaque value. It is valid for this partition, and for callers with the same role.
 	SnapshotToken []byte `protobuf:"bytes,1,opt,name=snapshot_token,json=snapshotToken,proto3" json:"snapshot_token,omitempty"`
-	// The partition's version in the snapshot.
+	// The range's version in the snapshot.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	LeaseMs uint32 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// The node that serves the snapshot's calls without forwarding them.
@@ -2134,7 +2170,9 @@ type Route struct {
 	// The ID of the node at each of addresses; empty if unknown.
 	NodeIds []uint64 `protobuf:"varint,5,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// In the Lookup of a split partition or of one of its ranges: the partition's number of ranges.
-	RangeCount    uint32 `protobuf:"varint,340,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	RangeCount uint32 `protobuf:"varint,340,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// In a Lookup: the partition's creation_id. Ranges that a client has cached under another one no longer exist.
+	CreationId    uint64 `protobuf:"varint,700,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2207,6 +2245,13 @@ func (x *Route) GetNodeIds() []uint64 {
 func (x *Route) GetRangeCount() uint32 {
 	if x != nil {
 		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *Route) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
 	}
 	return 0
 }
@@ -2375,14 +2420,18 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x123\n" +
-	"\x15follower_read_percent\x18\x90\x03 \x01(\rR\x13followerReadPercent\"m\n" +
+	"\x15follower_read_percent\x18\x90\x03 \x01(\rR\x13followerReadPercent\"\xc6\x01\n" +
 	"\x0fMultiGetRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12(\n" +
-	"\x0fallows_follower\x18\x90\x03 \x01(\bR\x0eallowsFollower\"|\n" +
+	"\x0fallows_follower\x18\x90\x03 \x01(\bR\x0eallowsFollower\x123\n" +
+	"\x15requests_change_token\x18\xbc\x05 \x01(\bR\x13requestsChangeToken\x12\"\n" +
+	"\fchange_token\x18\xbd\x05 \x01(\fR\vchangeToken\"\xc4\x01\n" +
 	"\x10MultiGetResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.bulkmover.v1.GetResponseR\aresults\x123\n" +
-	"\x15follower_read_percent\x18\x90\x03 \x01(\rR\x13followerReadPercent\"\x84\x01\n" +
+	"\x15follower_read_percent\x18\x90\x03 \x01(\rR\x13followerReadPercent\x12\"\n" +
+	"\fchange_token\x18\xbc\x05 \x01(\fR\vchangeToken\x12\"\n" +
+	"\fis_unchanged\x18\xbd\x05 \x01(\bR\visUnchanged\"\x84\x01\n" +
 	"\n" +
 	"PutRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
@@ -2525,7 +2574,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x11REASON_OVERLOADED\x10\x06\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\a\x12\x15\n" +
 	"\x11REASON_WRONG_NODE\x10\b\x12\x19\n" +
-	"\x15REASON_STALE_WRITE_ID\x10\t\"\xb5\x01\n" +
+	"\x15REASON_STALE_WRITE_ID\x10\t\"\xd7\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
@@ -2533,7 +2582,9 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bnode_ids\x18\x05 \x03(\x04R\anodeIds\x12 \n" +
 	"\vrange_count\x18\xd4\x02 \x01(\rR\n" +
-	"rangeCount2\x95\t\n" +
+	"rangeCount\x12 \n" +
+	"\vcreation_id\x18\xbc\x05 \x01(\x04R\n" +
+	"creationId2\x95\t\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +

@@ -82,6 +82,7 @@ func (s *session) getRoute(name string) (*bulkmoverpb.Route, error) {
 	}
 	owner := s.groups[entry.Group]
 	route := &bulkmoverpb.Route{Group: entry.Group, Epoch: entry.Epoch, Addresses: nodelist.ListAddresses(owner.record.Nodes)}
+	route.CreationId = ownership.GetCreationID(entry)
 	if entry.Bounds != nil {
 		route.RangeCount = uint32(1 + len(s.ranges[messagepb.GetPartitionName(name)]))
 	}

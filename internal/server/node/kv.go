@@ -15,11 +15,9 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/rpc/multiplex"
 	"github.com/porchester-graph/bulkmover/internal/server/fairshare"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
-
-// A MultiGet lets waiting reads run after each multiGetStepCount keys, which take about a millisecond.
-const multiGetStepCount = 128
 
 // kvServer implements the data API. The router has validated each request.
 type kvServer struct {
@@ -61,6 +59,14 @@ func (s kvServer) recordRequest(name string, kind fairshare.Kind, startedAt time
 func (s kvServer) readStore(
 	ctx context.Context, request readRequest, key []byte, kind fairshare.Kind, read func(*partition.Store) (requestWork, error),
 ) error {
+	_, err := s.readOwnedStore(ctx, request, key, kind, read)
+	return err
+}
+
+// readOwnedStore is readStore, and returns the ownership that held throughout.
+func (s kvServer) readOwnedStore(
+	ctx context.Context, request readRequest, key []byte, kind fairshare.Kind, read func(*partition.Store) (requestWork, error),
+) (catalog.Ownership, error) {
 	name, start, work := request.GetPartition(), getReadStart(ctx), requestWork{}
 	owned, err := s.replica.ReadOwned(ctx, name, start.readIndex, request.GetAllowsFollower(), func(store *partition.Store) (err error) {
 		work, err = read(store)
@@ -70,7 +76,7 @@ func (s kvServer) readStore(
 		err = checkKeyInBounds(name, owned.Bounds, key)
 	}
 	s.recordRequest(name, kind, start.startedAt, work, err)
-	return err
+	return owned, err
 }
 
 // viewReader returns the number of bytes that it found in view. A long one calls yield periodically.
@@ -122,39 +128,6 @@ func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bu
 			}
 		})
 		return requestWork{len(request.Key) + len(response.Value), slot.Release()}, cmp.Or(err, refusal)
-	})
-}
-
-func (s kvServer) MultiGet(
-	ctx context.Context, request *bulkmoverpb.MultiGetRequest,
-) (*bulkmoverpb.MultiGetResponse, error) {
-	response := &bulkmoverpb.MultiGetResponse{FollowerReadPercent: s.getFollowerReadPercent(request.Partition)}
-	s.keySampler.RecordRequest(request.Partition, len(request.Keys), func(index int) []byte { return request.Keys[index] })
-	return response, s.readView(ctx, request, func(view *partition.View, yield func()) (byteCount int, _ error) {
-		for index, key := range request.Keys {
-			if (index+1)%multiGetStepCount == 0 {
-				yield()
-			}
-			if err := checkKeyInBounds(request.Partition, view.GetState().Bounds, key); err != nil {
-				return 0, err
-			}
-			s.warming.Reads.RecordGet(request.Partition, key)
-			value, found, err := view.PeekValue(key)
-			if err != nil {
-				return 0, err
-			}
-			byteCount += len(key) + len(value)
-			if byteCount > bulkmoverpb.MaxBatchBytes {
-				return 0, bulkmoverpb.NewInvalid("the first %d records of the MultiGet are %d bytes; the limit is %d",
-					len(response.Results)+1, byteCount, bulkmoverpb.MaxBatchBytes)
-			}
-			if err := reserveResponse(ctx, byteCount+len(response.Results)*recordOverheadBytes); err != nil {
-				return 0, err
-			}
-			response.Results = append(response.Results,
-				&bulkmoverpb.GetResponse{Found: found, Value: bytes.Clone(value)})
-		}
-		return byteCount, nil
 	})
 }
 

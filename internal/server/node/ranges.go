@@ -1,11 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
@@ -44,18 +49,36 @@ func needsResultLookup(write *clusterpb.Write, refusal *bulkmoverpb.Refusal) boo
 func (s kvServer) AdvanceFence(
 	ctx context.Context, request *bulkmoverpb.AdvanceFenceRequest,
 ) (*bulkmoverpb.AdvanceFenceResponse, error) {
+	checkBounds := func(owned catalog.Ownership) error {
+		return checkWholePartition("AdvanceFence", request.Partition, owned.Bounds, request.IsForRange)
+	}
+	if owned, _ := s.resolveLocally(request.Partition); checkBounds(owned) != nil {
+		// The refusal is final, and the local catalog can lack a merge.
+		owned, err := s.replica.ReadOwned(ctx, request.Partition, 0, false, func(*partition.Store) error { return nil })
+		if err = cmp.Or(err, checkBounds(owned)); err != nil {
+			return nil, err
+		}
+	}
 	fence, err := s.replica.AdvanceFence(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	// The bounds can be from after a later split, which has changed the fences of both parts.
-	var owned catalog.Ownership
-	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { owned, err = current.ResolveRead(request.Partition) })
+	owned, err := s.resolveLocally(request.Partition)
 	if err != nil {
-		return nil, bulkmoverpb.ConvertToStatus(err)
+		return nil, err
 	}
-	return &bulkmoverpb.AdvanceFenceResponse{Fence: fence, Bounds: owned.Bounds},
-		checkWholePartition("AdvanceFence", request.Partition, owned.Bounds, request.IsForRange)
+	if checkBounds(owned) != nil {
+		// The fence has changed, so the status has no Refusal.
+		return nil, status.Errorf(codes.Unavailable, "partition %q was split during AdvanceFence", request.Partition)
+	}
+	return &bulkmoverpb.AdvanceFenceResponse{Fence: fence, Bounds: owned.Bounds}, nil
+}
+
+// resolveLocally returns the ownership of the range with name in the local catalog, which can be out of date.
+func (n *node) resolveLocally(name string) (owned catalog.Ownership, err error) {
+	n.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) { owned, err = current.ResolveRead(name) })
+	return owned, bulkmoverpb.ConvertToStatus(err)
 }
 
 func (s peerServer) SampleKeys(ctx context.Context, request *bulkmoverpb.SampleKeysRequest) (*bulkmoverpb.KeySample, error) {
