@@ -19,10 +19,10 @@ import (
 // part has been written since its read, and reads it again otherwise. After a validation without any such write, all
 // results were current at one instant before that round. See journal/bug-multi-get-across-ranges.md.
 const (
-	// promptRoundCount rounds run without a backoff. They are the limit of a client without retries.
+	// promptRoundCount rounds run in a row, because a backoff before a validation makes it fail. They are the limit of a
+	// client without retries.
 	promptRoundCount = 6
-	// maxRoundCount rounds take about half a second.
-	maxRoundCount = 36
+	maxRoundCount    = 6 * promptRoundCount
 )
 
 // multiGet is one MultiGet that the client may divide.
@@ -75,7 +75,7 @@ func (c *Client) invokeMultiGet(
 				return nil
 			}
 		}
-		if roundCount < promptRoundCount {
+		if roundCount%promptRoundCount != 0 {
 			continue
 		}
 		var cause error

@@ -19,7 +19,7 @@ func BenchmarkRequest(b *testing.B) {
 	ctx := b.Context()
 	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: binaryPath, Directory: b.TempDir(), GroupCount: 1})
 	requireNoError(nil, err)
-	defer cluster.Stop()
+	defer func() { requireNoError(nil, cluster.Stop()) }()
 	c, err := client.New(cluster.GetEndpoints())
 	requireNoError(nil, err)
 	defer c.Close()
