@@ -1951,6 +1951,8 @@ type Partition struct {
 	// Why the owner did not describe the partition, in a list with allow_unavailable. If it is set, only name,
 	// group, epoch and creation_id are known.
 	UnavailableReason string `protobuf:"bytes,15,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
+	// With unavailable_reason, for a range or a partition without ranges: its group answers, and does not have it.
+	IsLost bool `protobuf:"varint,640,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// Set only for one range of a split partition. name is then the range's.
 	Bounds *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// Absent until it is declared.
@@ -2074,6 +2076,13 @@ func (x *Partition) GetUnavailableReason() string {
 	return ""
 }
 
+func (x *Partition) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
 func (x *Partition) GetBounds() *RangeBounds {
 	if x != nil {
 		return x.Bounds
@@ -2184,7 +2193,7 @@ type PartitionRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// For DropPartition, from GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
-	// Lets DropPartition drop a partition of which some ranges are lost, as after RebuildGroup, and others are not.
+	// Lets DropPartition drop a partition of which some ranges are lost or unavailable, and others can be intact.
 	DropsIntactRanges bool `protobuf:"varint,450,opt,name=drops_intact_ranges,json=dropsIntactRanges,proto3" json:"drops_intact_ranges,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -3116,7 +3125,8 @@ func (x *MoveRequest) GetId() uint64 {
 
 type ListMovesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The most ended moves to return, those that ended last; 0 is no limit.
+	// The most ended moves to return, those that ended last; 0 is no limit. A request without a limit is refused as
+	// unavailable while the control group's records can lack a move.
 	MaxEndedCount uint32 `protobuf:"varint,1,opt,name=max_ended_count,json=maxEndedCount,proto3" json:"max_ended_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4797,7 +4807,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18\x06 \x01(\x01R\n" +
 	"writeP99Ms\x12\x1d\n" +
 	"\n" +
-	"used_cores\x18\a \x01(\x01R\tusedCores\"\xe7\x04\n" +
+	"used_cores\x18\a \x01(\x01R\tusedCores\"\x81\x05\n" +
 	"\tPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -4811,7 +4821,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\vcreation_id\x18\n" +
 	" \x01(\x04R\n" +
 	"creationId\x12-\n" +
-	"\x12unavailable_reason\x18\x0f \x01(\tR\x11unavailableReason\x122\n" +
+	"\x12unavailable_reason\x18\x0f \x01(\tR\x11unavailableReason\x12\x18\n" +
+	"\ais_lost\x18\x80\x05 \x01(\bR\x06isLost\x122\n" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
 	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x120\n" +
 	"\x06ranges\x18\xd6\x02 \x03(\v2\x17.bulkmover.v1.PartitionR\x06ranges\x12.\n" +

@@ -25,7 +25,7 @@ const (
 )
 
 func newExportCommand() *cobra.Command {
-	var omitsSnapshot bool
+	var omitsSnapshot, omitsLostRanges bool
 	var exceptedGroup uint64
 	cmd := newClientCommand(&cobra.Command{
 		Use:   "export PARTITION",
@@ -37,8 +37,8 @@ the partition is being written. If that snapshot is lost, as when its node resta
 		Args:    requireArguments("PARTITION"),
 	}, func(in *invocation) error {
 		name, scanAll := in.arguments[0], in.client.ScanAll
-		if exceptedGroup != 0 {
-			return in.exportOtherRanges(name, exceptedGroup)
+		if exceptedGroup != 0 || omitsLostRanges {
+			return in.exportIntactRanges(name, exceptedGroup)
 		}
 		checkSamePartition, err := in.identifyPartition(name)
 		if err != nil {
@@ -60,8 +60,9 @@ the partition is being written. If that snapshot is lost, as when its node resta
 	})
 	cmd.Flags().BoolVar(&omitsSnapshot, "no-snapshot", false,
 		"read each page at its own version, which survives a node's failure but can split a concurrent batch")
-	cmd.Flags().Uint64Var(&exceptedGroup, "except-group", 0, "omit the ranges of group `G`, which is lost")
-	cmd.MarkFlagsMutuallyExclusive("no-snapshot", "except-group")
+	cmd.Flags().Uint64Var(&exceptedGroup, "except-group", 0, "omit the ranges of the lost group `G`, except those that it serves")
+	cmd.Flags().BoolVar(&omitsLostRanges, "except-lost-ranges", false, "omit each range that its rebuilt or restored group reports as missing")
+	cmd.MarkFlagsMutuallyExclusive("no-snapshot", "except-group", "except-lost-ranges")
 	return cmd
 }
 

@@ -1,23 +1,53 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
-// exportOtherRanges exports the ranges of partition name that the directory does not assign to exceptedGroup.
-func (in *invocation) exportOtherRanges(name string, exceptedGroup uint64) error {
+// selectIntactRanges returns the ranges of partition without the lost ones. If exceptedGroup is not 0, it instead omits the
+// ranges that this group does not serve, whatever the cause.
+func selectIntactRanges(partition *bulkmoverpb.Partition, exceptedGroup uint64) (selected, omitted []*bulkmoverpb.Partition, _ error) {
+	ranges := messagepb.FlattenRanges(partition)
+	if exceptedGroup != 0 && !slices.ContainsFunc(ranges, func(part *bulkmoverpb.Partition) bool { return part.Group == exceptedGroup }) {
+		return nil, nil, fmt.Errorf("partition %q has no range in group %d", partition.Name, exceptedGroup)
+	}
+	for index, part := range ranges {
+		var nextKey []byte
+		if index+1 < len(ranges) {
+			nextKey = ranges[index+1].Bounds.GetStartKey()
+		}
+		if !bytes.Equal(part.Bounds.GetEndKey(), nextKey) || index == 0 && len(part.Bounds.GetStartKey()) > 0 {
+			return nil, nil, fmt.Errorf("the ranges of partition %q are changing; repeat the command", partition.Name)
+		}
+		if exceptedGroup == 0 && part.IsLost || part.Group == exceptedGroup && part.UnavailableReason != "" {
+			omitted = append(omitted, part)
+		} else {
+			selected = append(selected, part)
+		}
+	}
+	if len(selected) == 0 {
+		return nil, nil, fmt.Errorf("partition %q has no range to export: %s", partition.Name, partition.UnavailableReason)
+	}
+	return selected, omitted, nil
+}
+
+// exportIntactRanges exports the ranges of partition name that selectIntactRanges selects.
+func (in *invocation) exportIntactRanges(name string, exceptedGroup uint64) error {
 	partition, err := in.fetchListedPartition(name)
 	if err != nil {
 		return err
 	}
-	ranges := slices.DeleteFunc(slices.Clone(partition.Ranges), func(part *bulkmoverpb.Partition) bool { return part.Group == exceptedGroup })
-	if len(ranges) == 0 {
-		return fmt.Errorf("partition %q has no range outside group %d", name, exceptedGroup)
-	} else if len(ranges) == len(partition.Ranges) {
-		return fmt.Errorf("partition %q has no range in group %d", name, exceptedGroup)
+	ranges, omitted, err := selectIntactRanges(partition, exceptedGroup)
+	if err != nil {
+		return err
+	}
+	for _, part := range omitted {
+		fmt.Fprintf(in.stderr, "Omitting range %s: %s\n", part.Bounds.Format(), part.UnavailableReason)
 	}
 	output := &exportOutput{output: in.stdout}
 	for _, part := range ranges {

@@ -206,9 +206,3 @@ func (d *destination) areDerivedStoresReadBack() bool {
 		return !replica.IsLive || replica.Report.DerivedStoreCount != count || replica.Report.ReadBackDerivedStoreCount != count
 	})
 }
-
-// isMoveSuperseded reports whether the destination has since dropped the partition or moved it.
-func (d *destination) isMoveSuperseded() bool {
-	record := d.latest.GetPartition()
-	return record.GetHighestId() > d.moveID && record.Incoming.GetId() != d.moveID && !catalog.IsOwnedSinceBefore(record, d.moveID)
-}

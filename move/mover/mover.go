@@ -45,6 +45,10 @@ type Config struct {
 	// links, which gains rate where one pair of machines is slower than half of the move. It is off because the
 	// source's leader, which serves the hot partition, then does a third of the work. See journal/bulk-transport.md.
 	IsDirect bool
+	// CanRebuildGroups must be set if a destination can lose its catalog, and then run again under its ID. After a later
+	// operation on the partition, the mover then releases the source's copy only if catalog.AccountsForAllKeys holds. The
+	// host must propose ReleaseSource in the other cases, once every key is served or dropped.
+	CanRebuildGroups bool
 }
 
 // Mover drives one outgoing move until its record is finished.
@@ -236,7 +240,9 @@ func (m *Mover) stepRetained() {
 		m.destination.watcher.Interval = idleWatchInterval
 	}
 	spec, deadline, isReadBack := m.move.Spec, getKeepDeadline(m.move), m.destination.isReadBackByEveryReplica()
-	isSuperseded := m.destination.isMoveSuperseded()
+	record, derivedStoreCount := m.destination.latest.GetPartition(), uint64(m.destination.latest.GetDerivedStoreCount())
+	isSuperseded := catalog.IsMoveSuperseded(record, spec.Id) &&
+		(!m.config.CanRebuildGroups || catalog.AccountsForAllKeys(record, derivedStoreCount, m.move))
 	if !m.destination.areDerivedStoresReadBack() {
 		isReadBack, isSuperseded = false, false
 	}

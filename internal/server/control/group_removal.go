@@ -110,7 +110,7 @@ func (s *session) checkHoldsNothing(id uint64, poll groupPoll, force bool) error
 // abandonRetainedCopies returns the IDs of the ended moves, from or to the unavailable group with id, whose retained
 // copy the control group may forget. It fails unless each of their partitions is served elsewhere or dropped, since
 // the retained copy could otherwise be the only one. A source that returns redirects, and deletes its copy itself.
-func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs []uint64, err error) {
+func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs []uint64, _ error) {
 	s.mutex.RLock()
 	records, isUnavailable, err := s.listMovesOfGroup(id), s.outages.includes(id), s.checkOwnsNothing(id, true)
 	s.mutex.RUnlock()
@@ -123,12 +123,11 @@ func (s *session) abandonRetainedCopies(ctx context.Context, id uint64) (moveIDs
 			continue
 		}
 		if !s.isDroppedSince(move) {
-			_, err = s.describePartition(ctx, move.Partition)
-		}
-		if err != nil && getReason(err) != bulkmoverpb.Refusal_REASON_NOT_FOUND {
-			return nil, bulkmoverpb.NewInvalid(
-				"move %[2]d may have left the only copy of partition %[1]q, whose owner does not answer: %[3]s",
-				move.Partition, move.Id, getMessage(err))
+			if err := s.checkMovedKeysServed(ctx, move); err != nil {
+				return nil, bulkmoverpb.NewInvalid(
+					"move %[2]d may have left the only copy of partition %[1]q, whose owner does not answer: %[3]s",
+					move.Partition, move.Id, getMessage(err))
+			}
 		}
 		if move.DestinationGroup == id && ownership.IsSourceRetained(record) {
 			// The partition has left the destination since, which can no longer tell the source that.
@@ -251,5 +250,5 @@ func (s *session) listMovesOfGroup(id uint64) []*clusterpb.MoveRecord {
 }
 
 func (s *session) isDroppedSince(move *bulkmoverpb.Move) bool {
-	return ownership.IsDroppedSince(s.getEntry(move.Partition), move)
+	return inspectRecords(s, func(records *ownership.Records) bool { return records.IsPartitionDroppedSince(move) })
 }

@@ -19,18 +19,23 @@ func newMergeRequest(key string) *bulkmoverpb.MergePartitionRequest {
 func startSplitCluster(t *testing.T, keys ...string) *testCluster {
 	c := startSplittableCluster(t)
 	for _, key := range keys {
-		mustCall(c, (*Service).SplitPartition, newSplitRequest(key))
-		adjust := &clusterpb.AdjustDigest{}
-		c.groups[1].runLocked(func() {
-			current := c.groups[1].catalog
-			id := current.GetPartition(messagepb.FormatRangeName("p", []byte(key))).StoreId
-			adjust = current.NewAdjustDigest(id, &clusterpb.DigestCorrection{ProvisionalIndex: current.GetStore(id).Splits.ProvisionalIndex})
-		})
-		if _, err := c.groups[1].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_AdjustDigest{AdjustDigest: adjust}}); err != nil {
-			t.Fatal(err)
-		}
+		c.splitAndAdjustDigest(1, key)
 	}
 	return c
+}
+
+// splitAndAdjustDigest splits partition p in groupID, and divides the digest as the leader of that group does.
+func (c *testCluster) splitAndAdjustDigest(groupID uint64, key string) {
+	mustCall(c, (*Service).SplitPartition, newSplitRequest(key))
+	adjust := &clusterpb.AdjustDigest{}
+	c.groups[groupID].runLocked(func() {
+		current := c.groups[groupID].catalog
+		id := current.GetPartition(messagepb.FormatRangeName("p", []byte(key))).StoreId
+		adjust = current.NewAdjustDigest(id, &clusterpb.DigestCorrection{ProvisionalIndex: current.GetStore(id).Splits.ProvisionalIndex})
+	})
+	if _, err := c.groups[groupID].applyCommand(&clusterpb.Command{Kind: &clusterpb.Command_AdjustDigest{AdjustDigest: adjust}}); err != nil {
+		c.t.Fatal(err)
+	}
 }
 
 func TestMergeRemovesItsBoundaryAfterEachFaultAtEachStep(t *testing.T) {

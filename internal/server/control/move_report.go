@@ -24,29 +24,35 @@ func (r *reconciliation) fetchReport(ctx context.Context, kind ownership.ReadKin
 	case ownership.ReadDestination:
 		return r.fetchCurrentReport(ctx, r.tracker.destination, name)
 	case ownership.ReadOwner:
-		if _, err := r.describePartition(ctx, name); err != nil {
+		if err := r.checkMovedKeysServed(ctx, r.record.Move); err != nil {
 			return nil, err
-		}
-		for _, part := range inspectRecords(r.session, func(records *ownership.Records) []*clusterpb.DirectoryEntry {
-			return records.ListOverlappingRanges(messagepb.GetPartitionName(name), r.record.Move.Bounds)
-		}) {
-			if part.Name == name {
-				continue
-			}
-			if _, err := r.describePartition(ctx, part.Name); err != nil {
-				return nil, err
-			}
 		}
 		return &ownership.Report{}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	report, err := r.tracker.destination.leader.WatchStore(ctx, &clusterpb.WatchStoreRequest{Partition: name})
+	report, err := r.tracker.destination.leader.WatchStore(ctx, &clusterpb.WatchStoreRequest{Partition: name, OriginMoveId: r.record.Move.Id})
 	if err != nil {
 		return nil, err
 	}
 	r.recordDestinationReport(r.record, report)
-	return &ownership.Report{Partition: report.Partition}, nil
+	return &ownership.Report{Partition: report.Partition, DerivedStoreCount: uint64(report.DerivedStoreCount)}, nil
+}
+
+// checkMovedKeysServed returns nil once the present owner of each key that move has carried has answered a linearizable read.
+func (s *session) checkMovedKeysServed(ctx context.Context, move *bulkmoverpb.Move) error {
+	parts := inspectRecords(s, func(records *ownership.Records) []*clusterpb.DirectoryEntry {
+		return records.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds)
+	})
+	if len(parts) == 0 {
+		return bulkmoverpb.NewUnavailable("the directory has no range with the keys of move %d", move.Id)
+	}
+	for _, part := range parts {
+		if _, err := s.describePartition(ctx, part.Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fetchCurrentReport returns a report whose catalog has every command that target committed before the call.

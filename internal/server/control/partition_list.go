@@ -160,10 +160,12 @@ func (s *session) hasLeader(ctx context.Context, target *group) bool {
 	return poll.isAnswered
 }
 
-// describePartitionOnce follows a redirect, but does not wait for a partition that owner lacks, as after its rebuild.
+// describePartitionOnce follows a redirect, but does not wait for a partition that owner lacks, as after its rebuild. It
+// describes such a partition as lost, unless a move or a merge can have taken it away.
 func (s *session) describePartitionOnce(
 	ctx context.Context, owner *group, name string,
 ) (*bulkmoverpb.Partition, error) {
+	entry := s.getSettledEntry(name)
 	partition, err := owner.describePartition(ctx, name)
 	route, routeError := s.getRoute(name)
 	switch refusal := bulkmoverpb.GetRefusal(err); {
@@ -173,10 +175,30 @@ func (s *session) describePartitionOnce(
 		return nil, routeError
 	case refusal.GetReason() != bulkmoverpb.Refusal_REASON_MOVED:
 		return nil, convertReadError(owner.id, err)
+	case entry.GetGroup() == owner.id && s.getSettledEntry(name) == entry:
+		// A redirect is then from the disks of a restore.
+		lost := describeUnavailablePartition(entry, s.newMissingPartitionError(owner, name))
+		lost.IsLost = true
+		return lost, nil
 	case refusal.Route == nil && route.Group == owner.id:
-		return nil, bulkmoverpb.NewUnavailable("group %d does not have the partition%s", owner.id, s.describeCopies(name))
+		return nil, s.newMissingPartitionError(owner, name)
 	}
 	return s.describePartition(ctx, name)
+}
+
+func (s *session) newMissingPartitionError(owner *group, name string) error {
+	return bulkmoverpb.NewUnavailable("group %d does not have the partition%s", owner.id, s.describeCopies(name))
+}
+
+// getSettledEntry returns nil unless the entry with name is active, and in no move or merge.
+func (s *session) getSettledEntry(name string) *clusterpb.DirectoryEntry {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	entry := s.entries[name]
+	if entry.GetState() != clusterpb.DirectoryEntry_STATE_ACTIVE || entry.GetMergeId() != 0 || s.openMoveIDByPartition[name] != 0 {
+		return nil
+	}
+	return entry
 }
 
 // describeCopies returns a clause for each copy of partition name that an ended move has left, which a drop deletes.

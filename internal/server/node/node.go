@@ -198,7 +198,7 @@ func runOnce(
 		ElectionTimeout: config.ElectionTimeout, LogRetentionBytes: config.LogRetentionBytes,
 		Mover: mover.Config{
 			FreezeTimeout: config.getFreezeTimeout(), MaxChunkBytes: config.MaxChunkBytes,
-			LogChunkCount: config.LogChunkCount, IsDirect: config.IsDirect,
+			LogChunkCount: config.LogChunkCount, IsDirect: config.IsDirect, CanRebuildGroups: true,
 		},
 		NewWarmer:     func(name string) move.Warmer { return n.warming.NewMove(name) },
 		ScrubInterval: config.ScrubInterval,

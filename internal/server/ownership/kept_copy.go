@@ -11,7 +11,7 @@ import (
 // reconcileKeptCopy records that the source of a completed move has released or lost its copy, if outgoing shows that.
 func (d *decision) reconcileKeptCopy(outgoing *clusterpb.OutgoingMove) Actions {
 	if outgoing != nil && !outgoing.Finished {
-		d.releaseForgottenCopy()
+		d.releaseForgottenCopy(outgoing)
 		d.compareKeptCopy()
 		return Actions{}
 	}
@@ -34,26 +34,35 @@ func isRedirectOfMove(record *clusterpb.PartitionRecord, move *messagepb.Move, e
 		epoch != 0 && epoch < entry.Epoch && record.HighestId >= move.Id && !proto.Equal(entry.Bounds, move.Bounds)
 }
 
-// releaseForgottenCopy releases the kept copy if its partition has since been dropped or is served elsewhere. The
-// destination normally tells the source that, but a restore or a rebuild can erase its record.
-func (d *decision) releaseForgottenCopy() {
-	move := d.move.Move
-	if !d.isCopyObsolete(move.DestinationGroup, move.Partition, move.Id) || !d.Groups.GetGroup(move.DestinationGroup).IsAnswering {
+// releaseForgottenCopy releases the kept copy of outgoing if its partition has since been dropped, or each of its keys is served
+// from a later copy. The source decides that by itself only if the destination proves that it has forgotten nothing.
+func (d *decision) releaseForgottenCopy(outgoing *clusterpb.OutgoingMove) {
+	move, group := d.move.Move, d.Groups.GetGroup(d.move.Move.DestinationGroup)
+	hasLeft := d.isCopyObsolete(move.DestinationGroup, move.Partition, move.Id) || d.Entries[move.Partition].GetCompletedMoveId() > move.Id
+	if !hasLeft || !group.IsAnswering {
 		return
-	}
-	for _, part := range d.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds) {
-		if part.Name != move.Partition && part.Group == move.DestinationGroup && !IsDroppedSince(d.Entries[move.Partition], move) {
-			return // A split has left that part at the destination.
-		}
 	}
 	destination := d.readReport(ReadDestinationReplica)
-	if destination == nil || destination.Partition.GetHighestId() > move.Id || destination.Partition.GetIncoming().GetId() == move.Id {
+	if destination == nil || catalog.AccountsForAllKeys(destination.Partition, destination.DerivedStoreCount, outgoing) {
 		return
 	}
-	// The kept copy can otherwise be the only one.
-	if IsDroppedSince(d.Entries[move.Partition], move) || d.readReport(ReadOwner) != nil {
-		_ = d.proposeAll(newProposal(move.SourceGroup, "release", "", NewReleaseCommand(move.Id))) // The next round repeats it.
+	isSuperseded := catalog.IsMoveSuperseded(destination.Partition, move.Id)
+	if !isSuperseded && (destination.Partition.GetHighestId() > move.Id || destination.Partition.GetIncoming().GetId() == move.Id) {
+		return
 	}
+	if !d.IsPartitionDroppedSince(move) {
+		// A split can have left a part at the destination, which has then lost it or serves an older copy.
+		canHaveOlderPart := !isSuperseded || !group.History.Matches(d.move.DestinationHistory)
+		for _, part := range d.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds) {
+			if canHaveOlderPart && part.Group == move.DestinationGroup && part.CompletedMoveId <= move.Id {
+				return
+			}
+		}
+		if d.readReport(ReadOwner) == nil {
+			return // The kept copy can be the only one.
+		}
+	}
+	_ = d.proposeAll(newProposal(move.SourceGroup, "release", "", NewReleaseCommand(move.Id))) // The next round repeats it.
 }
 
 // compareKeptCopy sets Findings.IsKeptCopyNewer, unless a destination that was restored does not answer.

@@ -169,6 +169,12 @@ func IsDroppedSince(entry *clusterpb.DirectoryEntry, move *messagepb.Move) bool 
 	return entry.GetOperationId() == 0 || entry.OperationId > move.Id
 }
 
+// IsPartitionDroppedSince is IsDroppedSince for every key of move. A range's entry can also end in a merge, or begin again
+// in a split, while the lowest range's entry lasts as long as the partition.
+func (r *Records) IsPartitionDroppedSince(move *messagepb.Move) bool {
+	return IsDroppedSince(r.Entries[move.Partition], move) && IsDroppedSince(r.Entries[messagepb.GetPartitionName(move.Partition)], move)
+}
+
 // ListMovesOfGroup returns, oldest first, the moves from or to groupID that are open or need a tracker.
 func (r *Records) ListMovesOfGroup(groupID uint64) (records []*clusterpb.MoveRecord) {
 	for _, record := range r.Moves {

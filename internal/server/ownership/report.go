@@ -36,6 +36,8 @@ type Report struct {
 	Progress *messagepb.MoveProgress
 	// Partition is nil if the group has no record of the name.
 	Partition *clusterpb.PartitionRecord
+	// DerivedStoreCount, in a ReadDestinationReplica, is the number of stores that splits have made of the move's records.
+	DerivedStoreCount uint64
 	// LastIndex is that of the partition's store.
 	LastIndex uint64
 	// CopiedIndex is the highest index of the source that a current replica of an incoming store has; nil if none has answered.
