@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -70,7 +69,7 @@ have an atomic prefix. A setting whose flag is omitted stays as it was.`,
 func runUnpin(in *invocation) error {
 	current, err := in.client.Admin().GetBalancerStatus(in.ctx, &bulkmoverpb.Empty{})
 	if err != nil {
-		return explainMissingBalancer(err)
+		return in.explainUnsupported(clusterpb.ClusterVersion6, "the balancer", err)
 	}
 	if name := in.arguments[0]; !slices.Contains(current.Settings.GetPinnedPartitions(), name) {
 		if _, err := in.fetchListedPartition(name); err != nil {
@@ -135,18 +134,10 @@ func parseHours(text string) (*bulkmoverpb.DailyPeriod, error) {
 	return &bulkmoverpb.DailyPeriod{StartMinute: uint32(60*start.Hour() + start.Minute()), EndMinute: uint32(60*end.Hour() + end.Minute())}, nil
 }
 
-// explainMissingBalancer replaces the error of a control leader that runs the previous release.
-func explainMissingBalancer(err error) error {
-	if status.Code(err) == codes.Unimplemented {
-		return clusterpb.CheckClusterVersion(clusterpb.ClusterVersion4, clusterpb.ClusterVersion5, "the balancer")
-	}
-	return err
-}
-
 func (in *invocation) updateBalancer(request *bulkmoverpb.UpdateBalancerRequest) error {
 	settings, err := in.client.Admin().UpdateBalancer(in.ctx, request)
 	if err != nil {
-		return explainMissingBalancer(err)
+		return in.explainUnsupported(clusterpb.ClusterVersion6, "the balancer", err)
 	}
 	return in.printResult(newBalancerSettingsView(settings), func(table *textTable) {
 		table.addLine("%s", balancer.DescribeStatus(&bulkmoverpb.BalancerStatus{Settings: settings}))
@@ -233,7 +224,7 @@ func newBalancerGroupView(group *bulkmoverpb.BalancerGroup) balancerGroupView {
 func runBalancerStatus(in *invocation) error {
 	reported, err := in.client.Admin().GetBalancerStatus(in.ctx, &bulkmoverpb.Empty{})
 	if err != nil {
-		return explainMissingBalancer(err)
+		return in.explainUnsupported(clusterpb.ClusterVersion6, "the balancer", err)
 	}
 	view := balancerStatusView{
 		balancerSettingsView: newBalancerSettingsView(reported.Settings), IsBalanced: reported.IsBalanced, PauseReason: reported.PauseReason,

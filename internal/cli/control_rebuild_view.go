@@ -71,7 +71,8 @@ func (in *invocation) printControlRebuild(report *bulkmoverpb.ControlRebuildRepo
 				group.State = "would be adopted"
 			}
 			table.addRow(group.ID, group.State, group.RangeCount)
-			finalizesUpgrade = finalizesUpgrade || report.Groups[index].ClusterVersion == clusterpb.ClusterVersion4
+			version := report.Groups[index].ClusterVersion // It is 0 if the group has not answered.
+			finalizesUpgrade = finalizesUpgrade || version != 0 && version < clusterpb.MaxClusterVersion
 		}
 		outcome := "Dry run: nothing was changed."
 		if !view.IsDryRun {

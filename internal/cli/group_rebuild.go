@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 func newGroupRebuildCommand() *cobra.Command {
@@ -47,7 +48,7 @@ not be emptied first. No earlier control disk works again. The command can be in
 		}
 		report, err := in.client.Admin().RebuildControlGroup(in.ctx, request)
 		if err != nil {
-			return explainMissingRebuild(err)
+			return in.explainUnsupported(clusterpb.ClusterVersion6, "a rebuild of the control group", err)
 		}
 		return in.printControlRebuild(report)
 	})

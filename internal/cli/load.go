@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -153,8 +154,9 @@ func (in *invocation) checkLoadTarget(options backup.RestoreOptions) error {
 	if err != nil {
 		return err
 	}
-	err = clusterpb.CheckClusterVersion(max(cluster.Groups[0].ClusterVersion, clusterpb.ClusterVersion4), clusterpb.ClusterVersion5, "load")
-	if err != nil {
+	activeVersion := cluster.Groups[0].GetActiveVersion()
+	err = clusterpb.CheckClusterVersion(activeVersion, clusterpb.ClusterVersion5, "load")
+	if err := cmp.Or(err, options.CheckClusterVersion(activeVersion)); err != nil {
 		return err
 	}
 	if options.Group != 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
@@ -130,7 +131,7 @@ func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMov
 	if bulkmoverpb.GetRefusal(err).GetRangeBounds() != nil && !f.isDryRun {
 		return f.moveAllRanges(in, request)
 	} else if err != nil {
-		return explainUnsupported("move start --range", err)
+		return in.explainUnsupported(clusterpb.ClusterVersion5, "move start --range", err)
 	}
 	if move.Id == 0 {
 		return in.printDryRun(move)

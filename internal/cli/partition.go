@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
@@ -105,13 +106,17 @@ func newPartitionCreateCommand() *cobra.Command {
 		Args:    requireArguments("NAME"),
 	}, func(in *invocation) error {
 		if atomicPrefix.prefix != nil {
-			if err := in.checkAtomicPrefixesSupported(); err != nil {
+			// Otherwise the command would create a partition whose prefix it then cannot set.
+			if err := in.checkClusterVersion(clusterpb.ClusterVersion5, "an atomic prefix"); err != nil {
 				return err
 			}
 		}
-		partition, err := in.client.Admin().CreatePartition(in.ctx,
-			&bulkmoverpb.CreatePartitionRequest{Name: in.arguments[0], Group: group, ChoosesGroup: !cmd.Flags().Changed("group")})
-		if err != nil {
+		request := &bulkmoverpb.CreatePartitionRequest{Name: in.arguments[0], Group: group, ChoosesGroup: !cmd.Flags().Changed("group")}
+		partition, err := in.client.Admin().CreatePartition(in.ctx, request)
+		// An earlier release discards ChoosesGroup, and refuses group 0.
+		if request.ChoosesGroup && bulkmoverpb.GetRefusal(err).GetReason() == bulkmoverpb.Refusal_REASON_INVALID {
+			return cmp.Or(in.checkClusterVersion(clusterpb.ClusterVersion6, "partition create without --group"), err)
+		} else if err != nil {
 			return err
 		}
 		if atomicPrefix.prefix != nil {

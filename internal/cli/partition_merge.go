@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 )
 
@@ -73,7 +74,7 @@ func (in *invocation) runMerge(name string, key []byte, isBoundaryOptional bool)
 		}
 	}
 	if partition, err = in.waitForMerge(name, key); err != nil {
-		return explainUnsupported("partition merge", err)
+		return in.explainUnsupported(clusterpb.ClusterVersion6, "partition merge", err)
 	}
 	if !view.IsChanged && !isBoundaryOptional {
 		return newMissingBoundaryError(partition, key)

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -108,14 +106,6 @@ func (in *invocation) fetchPartitionUntil(name string, deadline time.Time) (*bul
 	}
 }
 
-// explainUnsupported replaces the error of a method that an earlier release lacks.
-func explainUnsupported(feature string, err error) error {
-	if status.Code(err) == codes.Unimplemented {
-		return clusterpb.CheckClusterVersion(clusterpb.ClusterVersion4, clusterpb.ClusterVersion5, feature)
-	}
-	return err
-}
-
 // atomicPrefixValue is the --atomic-prefix flag.
 type atomicPrefixValue struct{ prefix *bulkmoverpb.AtomicPrefix }
 
@@ -134,17 +124,7 @@ func (v *atomicPrefixValue) addFlag(cmd *cobra.Command) {
 
 func (in *invocation) setAtomicPrefix(name string, prefix *bulkmoverpb.AtomicPrefix) (*bulkmoverpb.Partition, error) {
 	partition, err := in.client.Admin().SetAtomicPrefix(in.ctx, &bulkmoverpb.SetAtomicPrefixRequest{Name: name, AtomicPrefix: prefix})
-	return partition, explainUnsupported("an atomic prefix", err)
-}
-
-// checkAtomicPrefixesSupported keeps a command from creating a partition whose prefix it then cannot set.
-func (in *invocation) checkAtomicPrefixesSupported() error {
-	cluster, err := in.client.Admin().GetStatus(in.ctx, &bulkmoverpb.GetStatusRequest{})
-	if err != nil {
-		return err
-	}
-	return clusterpb.CheckClusterVersion(max(cluster.Groups[0].ClusterVersion, clusterpb.ClusterVersion4),
-		clusterpb.ClusterVersion5, "an atomic prefix")
+	return partition, in.explainUnsupported(clusterpb.ClusterVersion5, "an atomic prefix", err)
 }
 
 func newPartitionSetCommand() *cobra.Command {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 var splitMetrics = map[string]bulkmoverpb.PlanSplitRequest_Metric{
@@ -86,7 +87,7 @@ func (f *splitFlags) runSplit(in *invocation, name string) error {
 	}
 	key, err := f.chooseKey(in, name)
 	if err != nil {
-		return explainUnsupported("partition split", err)
+		return in.explainUnsupported(clusterpb.ClusterVersion5, "partition split", err)
 	}
 	view := splitView{SplitKeyBase64: base64.StdEncoding.EncodeToString(key), DryRun: f.isDryRun}
 	if f.isDryRun {
@@ -102,7 +103,7 @@ func (f *splitFlags) runSplit(in *invocation, name string) error {
 	digestDeadline := time.Now().Add(exactDigestTimeout)
 	partition, err := in.client.Admin().SplitPartition(in.ctx, &bulkmoverpb.SplitPartitionRequest{Name: name, Key: key})
 	if err != nil {
-		return explainUnsupported("partition split", err)
+		return in.explainUnsupported(clusterpb.ClusterVersion5, "partition split", err)
 	}
 	move, moveError := f.moveUpperPart(in, partition, key, options)
 	// A slow split shows that the group is busy, and another description would be slow too.

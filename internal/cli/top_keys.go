@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/base/textformat"
 	"github.com/porchester-graph/bulkmover/internal/server/keysample"
@@ -56,7 +57,7 @@ func (in *invocation) fetchTopKeysView(limit int) (view topKeysView, _ error) {
 		})
 	}
 	if err := calls.Wait(); err != nil {
-		return view, explainUnsupported("key sampling", err)
+		return view, in.explainUnsupported(clusterpb.ClusterVersion5, "key sampling", err)
 	}
 	for index, sample := range samples {
 		view.Keys = append(view.Keys, newHotKeyViews(ranges[index].Name, sample.Keys)...)

@@ -7,19 +7,32 @@ import (
 )
 
 // GetIntroducingVersion returns the lowest cluster version whose binaries know the kind of command and every field
-// that it sets. A kind that is not listed here is new. A new field of a listed kind needs a case of its own.
+// that it sets. A kind that getKindVersion does not list is new. A new field of a listed kind needs a term in hasVersion6Field.
 func GetIntroducingVersion(command *clusterpb.Command) uint32 {
-	if namesControlStart(command) || namesRange(command) || hasProvisionalSummary(command) || namesCreation(command) ||
-		command.GetQuarantinePartition().GetIsIncoming() || command.GetApplyDirectoryOwnership().GetAbortsUndecidedMoves() {
-		return clusterpb.ClusterVersion5
+	switch kindVersion := getKindVersion(command); {
+	case hasVersion6Field(command):
+		return max(kindVersion, clusterpb.ClusterVersion6)
+	case hasVersion5Field(command):
+		return max(kindVersion, clusterpb.ClusterVersion5)
+	default:
+		return kindVersion
 	}
+}
+
+func hasVersion6Field(command *clusterpb.Command) bool {
+	return namesCreation(command) || command.GetQuarantinePartition().GetIsIncoming() ||
+		command.GetApplyDirectoryOwnership().GetAbortsUndecidedMoves() || command.GetAdoptControlStart().GetRebuildId() != 0
+}
+
+func hasVersion5Field(command *clusterpb.Command) bool {
+	return namesControlStart(command) || namesRange(command) || hasProvisionalSummary(command) ||
+		len(command.GetWrite().GetBatchConditions()) > 0
+}
+
+func getKindVersion(command *clusterpb.Command) uint32 {
 	switch command.GetKind().(type) {
-	case *clusterpb.Command_Write:
-		if len(command.GetWrite().GetBatchConditions()) > 0 {
-			return clusterpb.ClusterVersion5
-		}
-		return clusterpb.ClusterVersion4
 	case nil,
+		*clusterpb.Command_Write,
 		*clusterpb.Command_CreatePartition,
 		*clusterpb.Command_DropPartition,
 		*clusterpb.Command_VerifyPartition,

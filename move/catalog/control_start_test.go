@@ -17,7 +17,7 @@ func TestCommandFromAnotherStartOrAnEarlierTermIsRefused(t *testing.T) {
 			AdoptControlStart: &clusterpb.AdoptControlStart{PreviousStartId: previousID, StartId: id},
 		}})
 	}
-	c.requireAccepted(clusterpb.NewSetClusterVersion(clusterpb.ClusterVersion5))
+	c.requireAccepted(clusterpb.NewSetClusterVersion(clusterpb.ClusterVersion6))
 	adoptStart(0, 8)
 	c.requireRefused(messagepb.Refusal_REASON_UNAVAILABLE, creation)
 	adoptStart(8, 7)
@@ -29,7 +29,7 @@ func TestCommandFromAnotherStartOrAnEarlierTermIsRefused(t *testing.T) {
 
 func TestRebuildExcludesEveryEarlierControlGroup(t *testing.T) {
 	c := newTestCatalog(t)
-	c.requireAccepted(clusterpb.NewSetClusterVersion(clusterpb.ClusterVersion5))
+	c.requireAccepted(clusterpb.NewSetClusterVersion(clusterpb.ClusterVersion6))
 	newAdoption := func(previousID, id, rebuildID uint64) *command {
 		return &command{Kind: &clusterpb.Command_AdoptControlStart{
 			AdoptControlStart: &clusterpb.AdoptControlStart{PreviousStartId: previousID, StartId: id, RebuildId: rebuildID},

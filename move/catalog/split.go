@@ -52,7 +52,8 @@ func (c *Catalog) checkSplit(command *clusterpb.SplitPartition) error {
 	record := c.state.Partitions[name]
 	declared := c.state.Stores[record.GetStoreId()].GetRange()
 	// The directory can lack a merge that restored disks have. Such a replay names that merge or a later operation.
-	revertsMerge := command.IsReplay && command.ParentOperationId > command.Id && command.ParentOperationId >= upper.GetHighestId()
+	revertsMerge := c.GetClusterVersion() >= clusterpb.ClusterVersion6 && command.IsReplay &&
+		command.ParentOperationId > command.Id && command.ParentOperationId >= upper.GetHighestId()
 	switch bounds := declared.GetBounds(); {
 	case !IsOwned(record):
 		return messagepb.NewInvalid("this group does not own partition %q", name)

@@ -58,7 +58,7 @@ func (s *Service) UpdateBalancer(ctx context.Context, request *bulkmoverpb.Updat
 }
 
 func (a *orderedAction) updateBalancer(_ context.Context, request *bulkmoverpb.UpdateBalancerRequest) (*bulkmoverpb.BalancerSettings, error) {
-	if err := a.checkClusterVersion(clusterpb.ClusterVersion5, "the balancer"); err != nil {
+	if err := a.checkClusterVersion(clusterpb.ClusterVersion6, "the balancer"); err != nil {
 		return nil, err
 	}
 	var updated *bulkmoverpb.BalancerSettings
@@ -176,7 +176,7 @@ func (c balancedCluster) combineDescription(entry *clusterpb.DirectoryEntry, des
 // findPauseReason returns balancer.State.PauseReason. It requires mutex.
 func (c balancedCluster) findPauseReason() string {
 	s := c.session
-	if err := cmp.Or(s.checkClusterVersion(clusterpb.ClusterVersion5, "the balancer"), s.checkHasDirectory(), s.checkRecordsConfirmed()); err != nil {
+	if err := cmp.Or(s.checkClusterVersion(clusterpb.ClusterVersion6, "the balancer"), s.checkHasDirectory(), s.checkRecordsConfirmed()); err != nil {
 		return getMessage(err)
 	}
 	if len(s.outages) > 0 {

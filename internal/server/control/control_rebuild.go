@@ -85,7 +85,7 @@ func (s *Service) RebuildControlGroup(
 
 // checkRebuildNeeded reports whether the records are old, lost or being rebuilt. It waits for the evidence.
 func (s *session) checkRebuildNeeded(ctx context.Context) (isNeeded bool, err error) {
-	if err := s.checkClusterVersion(clusterpb.ClusterVersion5, "a rebuild of the control group"); err != nil || s.isRebuilding() {
+	if err := s.checkClusterVersion(clusterpb.ClusterVersion6, "a rebuild of the control group"); err != nil || s.isRebuilding() {
 		return true, err
 	}
 	proof, _ := s.waitForDirectoryValidation(ctx) // A group that does not answer shows nothing.

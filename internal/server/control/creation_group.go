@@ -2,6 +2,7 @@ package control
 
 import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
@@ -41,6 +42,10 @@ func newChosenGroupRefusal(groupID uint64) error {
 
 // selectGroup returns the data group for a new partition. It requires mutex.
 func (s *session) selectGroup() (uint64, error) {
+	// An earlier release discards chooses_group, so the result would depend on the node that leads or forwards.
+	if err := s.checkClusterVersion(clusterpb.ClusterVersion6, "a creation without a group"); err != nil {
+		return 0, err
+	}
 	// The directory counts the creations since the latest polls too.
 	partitionCounts := map[uint64]int{}
 	for id := range s.groups {

@@ -29,7 +29,7 @@ func (s *Service) MergePartition(ctx context.Context, request *bulkmoverpb.Merge
 }
 
 func (a *orderedAction) mergePartition(ctx context.Context, request *bulkmoverpb.MergePartitionRequest) (*bulkmoverpb.Partition, error) {
-	if err := cmp.Or(a.checkClusterVersion(clusterpb.ClusterVersion5, "partition merge"), a.checkRecordsCurrent(ctx)); err != nil {
+	if err := cmp.Or(a.checkClusterVersion(clusterpb.ClusterVersion6, "partition merge"), a.checkRecordsCurrent(ctx)); err != nil {
 		return nil, err
 	}
 	var intent *partitionIntent

@@ -258,8 +258,11 @@ func (s *session) proposeSplit(upper *clusterpb.DirectoryEntry, owner *group) er
 		ownership.NewAtomicPrefixCommand(parent.Name, upper.OperationId, upper.AtomicPrefix)); err != nil && !isRejected(err) {
 		return err
 	}
-	if err := s.prepareReplicas(owner, clusterpb.Preparation_PREPARATION_SPLIT, parent.Name, upper.OperationId); err != nil && s.ctx.Err() == nil {
-		s.Logger.Warn("a split is not prepared, and can pause its range for longer", "partition", parent.Name, "error", err)
+	// The release of version 5 answers no request for a preparation, and cannot remove a store that has prepared links.
+	if s.getClusterVersion() >= clusterpb.ClusterVersion6 {
+		if err := s.prepareReplicas(owner, clusterpb.Preparation_PREPARATION_SPLIT, parent.Name, upper.OperationId); err != nil && s.ctx.Err() == nil {
+			s.Logger.Warn("a split is not prepared, and can pause its range for longer", "partition", parent.Name, "error", err)
+		}
 	}
 	return s.proposeOrFence(upper, owner, ownership.NewSplitCommand(parent.Name, upper))
 }

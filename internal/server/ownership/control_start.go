@@ -91,9 +91,9 @@ func (s ControlStart) AuthorizeCommand(record *clusterpb.GroupRecord, command *c
 	if !HasReported(record, s.UnprovenStartID) {
 		return messagepb.NewUnavailable("group %d has not confirmed the control group's records", record.Id)
 	}
-	// The destination of a move from before cluster version 5 can still refuse the field.
+	// creation_id needs cluster version 6, and an origin.
 	if spec := cmp.Or(command.GetPutMove(), command.GetAbortMove().GetSpec()); spec != nil {
-		if startID, _ := s.Origins.getStartID(spec.Id); startID == 0 {
+		if startID, _ := s.Origins.getStartID(spec.Id); startID == 0 || s.ClusterVersion < clusterpb.ClusterVersion6 {
 			spec.CreationId = 0
 		}
 	}

@@ -152,7 +152,7 @@ func (d *decision) recoverFromGroups(waitingIDs []uint64) {
 		// This command covers no operation. A move that it continued could have completed already, in disks of its
 		// destination that a later restore brings back.
 		command := &clusterpb.ApplyDirectoryOwnership{
-			RestoreCount: d.Groups.GetGroup(id).History.RestoreCount, AbortsUndecidedMoves: first[id].ClusterVersion >= clusterpb.ClusterVersion5,
+			RestoreCount: d.Groups.GetGroup(id).History.RestoreCount, AbortsUndecidedMoves: first[id].ClusterVersion >= clusterpb.ClusterVersion6,
 		}
 		completions = append(completions, d.newOwnershipProposal(id, command))
 	}

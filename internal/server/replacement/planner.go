@@ -180,7 +180,7 @@ func (p *Planner) findHoldReason(snapshot Snapshot) string {
 	}
 	p.wideOutageStart = time.Time{}
 	switch {
-	case snapshot.ClusterVersion < clusterpb.ClusterVersion5:
+	case snapshot.ClusterVersion < clusterpb.ClusterVersion6:
 		return "the upgrade is not finalized"
 	case snapshot.Now.Before(p.holdEnd):
 		return "much of the cluster was unreachable until recently"

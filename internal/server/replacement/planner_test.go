@@ -20,7 +20,7 @@ func newPlanner() *Planner {
 
 // newSnapshot has four groups with nodes 3g+1 to 3g+3 in the zones a, b and c, and spares from 101 in spareZones.
 func newSnapshot(spareZones ...string) Snapshot {
-	snapshot := Snapshot{Now: time.Unix(1, 0), ClusterVersion: clusterpb.ClusterVersion5, IsFresh: true}
+	snapshot := Snapshot{Now: time.Unix(1, 0), ClusterVersion: clusterpb.ClusterVersion6, IsFresh: true}
 	for groupID := range uint64(4) {
 		group := &messagepb.GroupStatus{Id: groupID, LeaderNodeId: 3*groupID + 1}
 		for index, zone := range []string{"a", "b", "c"} {
@@ -64,7 +64,7 @@ func TestWaitReasonsNameTheCause(t *testing.T) {
 		"if zone a failed":                 func(s *Snapshot) { s.Spares[0].Zone = "a" },
 		"if host host4 failed":             func(s *Snapshot) { s.Spares[0].Address = "host4:2" },
 		"of free disk space":               func(s *Snapshot) { s.Groups[1].ReplicaBytes = 1 << 30 },
-		"not finalized":                    func(s *Snapshot) { s.ClusterVersion = clusterpb.ClusterVersion4 },
+		"not finalized":                    func(s *Snapshot) { s.ClusterVersion = clusterpb.ClusterVersion5 },
 		"4 of the cluster's 12 voters":     func(s *Snapshot) { s.Groups[2].LeaderNodeId = 0 },
 		"1 other replacements are running": func(s *Snapshot) { s.Groups[2].Nodes[2].ReplacesNodeId = 7 },
 	} {

@@ -66,7 +66,7 @@ type simulation struct {
 
 func newSimulation(t *testing.T, seed uint64, counts map[string]int) *simulation {
 	s := &simulation{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1, 0), version: clusterpb.ClusterVersion4,
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1, 0), version: clusterpb.ClusterVersion5,
 		nodes: map[uint64]*simulatedNode{}, counts: counts,
 	}
 	for group := range 3 + s.random.Uint64N(8) {
@@ -226,7 +226,7 @@ func (s *simulation) checkAction(action Action) {
 	switch boundGroup := s.nodes[action.NodeID].group; {
 	case boundGroup != action.Group && boundGroup != clusterpb.NoGroup && action.Spare == nil && member.ReplicaId == 0:
 		s.counts["removals from a second group"]++
-	case s.version < clusterpb.ClusterVersion5 || !s.hasQuorum(action.Group) || downCount > 1 && 4*downCount > voterCount:
+	case s.version < clusterpb.ClusterVersion6 || !s.hasQuorum(action.Group) || downCount > 1 && 4*downCount > voterCount:
 		s.t.Fatalf("action %+v at version %d, with %d of %d voters down", action, s.version, downCount, voterCount)
 	case s.getDownDuration(action.Group, member) < simulatedReplaceAfter || action.Spare == nil && member.Voter:
 		s.t.Fatalf("action %+v on member %v, which is down for %v", action, member, s.getDownDuration(action.Group, member))
@@ -313,7 +313,7 @@ func (s *simulation) injectFault() {
 	case kind < 40:
 		s.addNode(clusterpb.NoGroup, s.random.IntN(simulatedZoneCount))
 	case kind < 43:
-		s.version = clusterpb.ClusterVersion5
+		s.version = clusterpb.ClusterVersion6
 	}
 }
 
@@ -352,7 +352,7 @@ func TestRandomFaults(t *testing.T) {
 				s.injectFault()
 				s.runStep(true)
 			}
-			s.version = clusterpb.ClusterVersion5
+			s.version = clusterpb.ClusterVersion6
 			for _, node := range s.listNodes() {
 				s.setRunning(node, true)
 			}

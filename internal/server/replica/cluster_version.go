@@ -21,6 +21,16 @@ func (r *Replica) CheckClusterVersion(ctx context.Context, requiredVersion uint3
 	})
 }
 
+// adaptWriteToVersion clears allows_any_prefixes at cluster version 4, which lacks the field and has no atomic prefix.
+func (r *Replica) adaptWriteToVersion(ctx context.Context, write *clusterpb.Write) error {
+	if !write.AllowsAnyPrefixes || r.GetClusterVersion() >= clusterpb.ClusterVersion5 {
+		return nil
+	}
+	err := r.WaitForReadIndex(ctx) // A stale catalog can lack the version and a prefix.
+	write.AllowsAnyPrefixes = r.GetClusterVersion() >= clusterpb.ClusterVersion5
+	return err
+}
+
 // checkProposalVersion keeps a command out of the log while a member may not know it.
 func (r *Replica) checkProposalVersion(ctx context.Context, command *clusterpb.Command) error {
 	if err := catalog.CheckKnownCommand(command); err != nil || catalog.GetIntroducingVersion(command) == clusterpb.MinClusterVersion {

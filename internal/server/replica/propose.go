@@ -81,6 +81,9 @@ func (r *Replica) Write(ctx context.Context, write *clusterpb.Write, term uint64
 	if err := owned.CheckWrite(write); messagepb.GetRefusal(err).GetRangeBounds() != nil {
 		return partition.WriteResult{}, bulkmoverpb.ConvertToStatus(err)
 	}
+	if err := r.adaptWriteToVersion(ctx, write); err != nil {
+		return partition.WriteResult{}, err
+	}
 	if write.Id != nil {
 		write.GenerationSize = storemachine.GenerationSize
 		if table := r.getResultTable(owned.StoreID); storemachine.IsStaleWriteID(table, write.Id,

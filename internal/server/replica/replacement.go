@@ -97,7 +97,7 @@ func (p *peerSet) getZone(nodeID uint64) string {
 
 // recordZones copies the members' zones to the metadata, so that a restart does not lose that of a dead node.
 func (r *Replica) recordZones() {
-	if r.GetClusterVersion() < clusterpb.ClusterVersion5 {
+	if r.GetClusterVersion() < clusterpb.ClusterVersion6 {
 		return
 	}
 	zones := map[uint64]string{}

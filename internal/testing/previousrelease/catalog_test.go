@@ -19,7 +19,8 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-const previousKindCount = 24
+// kindCounts has the number of kinds of command in each release.
+var kindCounts = map[Release]int{Third: 24, Fourth: 31}
 
 // step is as in testdata/catalogdriver.
 type step struct {
@@ -38,8 +39,14 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func TestCatalogIsCompatibleWithPreviousRelease(t *testing.T) {
+	for _, release := range All {
+		t.Run(release.Commit, func(t *testing.T) { checkCatalog(t, release) })
+	}
+}
+
+func checkCatalog(t *testing.T, release Release) {
 	testslot.Acquire(t)
-	driverPath, err := BuildProgram(t.TempDir(), "cmd/catalogdriver", os.DirFS("testdata/catalogdriver"))
+	driverPath, err := release.BuildProgram(t.TempDir(), "cmd/catalogdriver", os.DirFS("testdata/catalogdriver"))
 	RequireBuilt(t, err)
 	output, err := exec.CommandContext(t.Context(), driverPath).Output()
 	requireNoError(t, err)
@@ -48,14 +55,14 @@ func TestCatalogIsCompatibleWithPreviousRelease(t *testing.T) {
 	requireNoError(t, values.Decode(&previousFields))
 
 	t.Run("every new field of a command is gated", func(t *testing.T) {
-		checkNewFields(t, previousFields, (&clusterpb.Command{}).ProtoReflect().Descriptor(), nil)
+		checkNewFields(t, release, previousFields, (&clusterpb.Command{}).ProtoReflect().Descriptor(), nil)
 	})
-	t.Run("every earlier command has the same result", func(t *testing.T) { checkResults(t, values) })
+	t.Run("every earlier command has the same result", func(t *testing.T) { checkResults(t, values, kindCounts[release]) })
 }
 
 // checkNewFields checks each field of message, which path leads to from a Command.
 func checkNewFields(
-	t *testing.T, previousFields map[string]bool, message protoreflect.MessageDescriptor,
+	t *testing.T, release Release, previousFields map[string]bool, message protoreflect.MessageDescriptor,
 	path []protoreflect.FieldDescriptor,
 ) {
 	for index := range message.Fields().Len() {
@@ -68,11 +75,11 @@ func checkNewFields(
 		case !previousFields[formatPath(fieldPath)]:
 			command := &clusterpb.Command{}
 			populatePath(command.ProtoReflect(), fieldPath)
-			if catalog.GetIntroducingVersion(command) == clusterpb.MinClusterVersion {
+			if catalog.GetIntroducingVersion(command) <= release.ClusterVersion {
 				t.Errorf("GetIntroducingVersion does not gate field %s in {%v}", field.FullName(), command)
 			}
 		case child != nil:
-			checkNewFields(t, previousFields, child, fieldPath)
+			checkNewFields(t, release, previousFields, child, fieldPath)
 		}
 	}
 }
@@ -116,7 +123,7 @@ func populatePath(message protoreflect.Message, path []protoreflect.FieldDescrip
 	}
 }
 
-func checkResults(t *testing.T, values *json.Decoder) {
+func checkResults(t *testing.T, values *json.Decoder, previousKindCount int) {
 	var current *catalog.Catalog
 	acceptedCounts := map[reflect.Type]int{}
 	for values.More() {

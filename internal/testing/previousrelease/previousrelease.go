@@ -1,5 +1,5 @@
-// Package previousrelease builds programs from the source of the previous release, which it takes from the git history.
-// Its own tests compare that release's catalog with the present one.
+// Package previousrelease builds programs from the source of an earlier release, which it takes from the git history.
+// Its own tests compare those releases' catalogs with the present one.
 package previousrelease
 
 import (
@@ -13,20 +13,33 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
-// Commit is the release that this one must be able to run beside.
-const Commit = "e38d108"
+// Release is one that the present code must be able to run beside.
+type Release struct {
+	Commit string
+	// ClusterVersion is the highest that the release supports.
+	ClusterVersion uint32
+}
 
-// ErrNoHistory means that git cannot supply Commit, as in a source archive or a shallow clone.
-var ErrNoHistory = errors.New("the git history of commit " + Commit + " is not available")
+// Third and Fourth are the releases from which a cluster upgrades node by node.
+var (
+	Third  = Release{"e38d108", clusterpb.ClusterVersion4}
+	Fourth = Release{"d82e904a", clusterpb.ClusterVersion5}
+	All    = []Release{Third, Fourth}
+)
 
-// BuildProgram builds the main package at packagePath of Commit into outputDirectory, and returns the executable's
+// ErrNoHistory means that git cannot supply a commit, as in a source archive or a shallow clone.
+var ErrNoHistory = errors.New("the git history of an earlier release is not available")
+
+// BuildProgram builds the main package at packagePath of r into outputDirectory, and returns the executable's
 // path. Unless addedFiles is nil, it supplies that package's files. The working directory must be inside the repository.
-func BuildProgram(outputDirectory, packagePath string, addedFiles fs.FS) (string, error) {
-	sourceDirectory := filepath.Join(outputDirectory, "source-"+Commit)
+func (r Release) BuildProgram(outputDirectory, packagePath string, addedFiles fs.FS) (string, error) {
+	sourceDirectory := filepath.Join(outputDirectory, "source-"+r.Commit)
 	defer os.RemoveAll(sourceDirectory)
-	if err := extractSource(sourceDirectory); err != nil {
+	if err := r.extractSource(sourceDirectory); err != nil {
 		return "", err
 	}
 	if addedFiles != nil {
@@ -34,20 +47,20 @@ func BuildProgram(outputDirectory, packagePath string, addedFiles fs.FS) (string
 			return "", err
 		}
 	}
-	path := filepath.Join(outputDirectory, filepath.Base(packagePath)+"-"+Commit)
+	path := filepath.Join(outputDirectory, filepath.Base(packagePath)+"-"+r.Commit)
 	build := exec.Command("go", "build", "-C", sourceDirectory, "-buildvcs=false", "-o", path, "./"+packagePath)
 	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build %s of commit %s: %w\n%s", packagePath, Commit, err, output)
+		return "", fmt.Errorf("build %s of commit %s: %w\n%s", packagePath, r.Commit, err, output)
 	}
 	return path, nil
 }
 
-func extractSource(directory string) error {
+func (r Release) extractSource(directory string) error {
 	root, err := runGit("rev-parse", "--show-toplevel")
 	if err != nil {
 		return err
 	}
-	content, err := runGit("-C", strings.TrimSpace(string(root)), "archive", "--format=zip", "-0", Commit)
+	content, err := runGit("-C", strings.TrimSpace(string(root)), "archive", "--format=zip", "-0", r.Commit)
 	if err != nil {
 		return err
 	}

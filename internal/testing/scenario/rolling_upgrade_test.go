@@ -19,13 +19,21 @@ import (
 
 const maxUpgradeWriteGap = 2 * time.Second
 
-var buildPreviousBinary = sync.OnceValues(func() (string, error) {
-	return previousrelease.BuildProgram(filepath.Dir(binaryPath), "cmd/bulkmover", nil)
-})
+// releaseBuilds has, by previousrelease.Release, the function that builds its binary once.
+var releaseBuilds sync.Map
 
+// getPreviousBinary returns that of cluster version 4.
 func getPreviousBinary(t *testing.T) string {
 	t.Helper()
-	path, err := buildPreviousBinary()
+	return getReleaseBinary(t, previousrelease.Third)
+}
+
+func getReleaseBinary(t *testing.T, release previousrelease.Release) string {
+	t.Helper()
+	build, _ := releaseBuilds.LoadOrStore(release, sync.OnceValues(func() (string, error) {
+		return release.BuildProgram(filepath.Dir(binaryPath), "cmd/bulkmover", nil)
+	}))
+	path, err := build.(func() (string, error))()
 	previousrelease.RequireBuilt(t, err)
 	return path
 }

@@ -135,7 +135,7 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 	c.waitForCompletion(moveIDs["queued"])
 	c.waitForClusterVersion(clusterpb.ClusterVersion4, allGroups...)
 	commands := []string{fmt.Sprint("move reverse ", moveIDs["kept"]), "cluster finalize-upgrade"}
-	if strings.Contains(c.t.Name(), previousrelease.Commit) {
+	if strings.Contains(c.t.Name(), previousrelease.Third.Commit) {
 		slices.Reverse(commands) // The fixtures cover both orders.
 	}
 	for _, command := range commands {

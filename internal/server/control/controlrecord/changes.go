@@ -48,9 +48,9 @@ type Changes struct {
 	GroupChanges []*clusterpb.GroupChange
 	// Origins replaces the stored list unless it is nil. It needs cluster version 5.
 	Origins []*bulkmoverpb.OperationOrigin
-	// Rebuild replaces the stored one unless it is nil. It needs cluster version 5.
+	// Rebuild replaces the stored one unless it is nil. It needs cluster version 6.
 	Rebuild *clusterpb.ControlRebuild
-	// BalancerSettings and BalancerHistory replace the stored ones unless they are nil. They need cluster version 5.
+	// BalancerSettings and BalancerHistory replace the stored ones unless they are nil. They need cluster version 6.
 	BalancerSettings *bulkmoverpb.BalancerSettings
 	BalancerHistory  []*bulkmoverpb.BalancerAction
 	// MinSequenceNumbers changes the lowest sequence number of each object; 0 is a deletion.

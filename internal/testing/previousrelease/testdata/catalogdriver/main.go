@@ -1,4 +1,4 @@
-// Command catalogdriver is compiled with the previous release. It writes one JSON value with the fields of that
+// Command catalogdriver is compiled with an earlier release. It writes one JSON value with the fields of that
 // release's commands, and then one for each random command that it applies to a catalog.
 package main
 
@@ -22,7 +22,12 @@ import (
 
 const seedCount, commandsPerSeed = 300, 1000
 
-var progressKinds = regexp.MustCompile(`^(create_partition|put_move|freeze|commit_move|mark_delivered|release_source|begin_incoming|ingest|activate)$`)
+var progressKinds = regexp.MustCompile(`^(create_partition|put_move|freeze|commit_move|mark_delivered|release_source|begin_incoming|ingest|activate|set_atomic_prefix|split_partition)$`)
+
+var commandKinds = (&clusterpb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
+
+// versionKind is nil in the release of cluster version 4, which has no ranges either.
+var versionKind = commandKinds.ByName("set_cluster_version")
 
 // step is the result of the command at Index. Index 0 has no command, and starts a new catalog.
 type step struct {
@@ -67,7 +72,20 @@ func (g generator) drawValue(field protoreflect.FieldDescriptor, empty protorefl
 	case protoreflect.MessageKind:
 		g.fillMessage(empty.Message())
 		return empty
+	case protoreflect.BytesKind:
+		if name := string(field.Name()); versionKind != nil && (name == "key" || strings.HasSuffix(name, "_key") && g.IntN(4) == 0) {
+			return protoreflect.ValueOfBytes([]byte{'a' + byte(g.IntN(8))})
+		}
+		return empty
+	case protoreflect.Fixed64Kind:
+		if versionKind != nil && strings.HasSuffix(string(field.Name()), "start_id") {
+			return protoreflect.ValueOfUint64(g.Uint64N(3))
+		}
+		return empty
 	case protoreflect.StringKind:
+		if field.Name() == "upper_partition" {
+			return protoreflect.ValueOfString(map[string]string{"p": "q", "q": "p"}[g.partition])
+		}
 		return protoreflect.ValueOfString(g.partition)
 	case protoreflect.BoolKind:
 		return protoreflect.ValueOfBool(g.IntN(2) == 0)
@@ -128,15 +146,21 @@ func addFieldPaths(paths map[string]bool, message protoreflect.MessageDescriptor
 
 // drawKinds favors other kinds for each seed. With equal weights, an abort or a drop would end nearly every move.
 func drawKinds(random *rand.Rand) (kinds []protoreflect.FieldDescriptor) {
-	fields := (&clusterpb.Command{}).ProtoReflect().Descriptor().Fields()
-	for index := range fields.Len() {
-		field, weight := fields.Get(index), []int{1, 1, 20}[random.IntN(3)]
+	for index := range commandKinds.Len() {
+		field, weight := commandKinds.Get(index), []int{1, 1, 20}[random.IntN(3)]
 		if progressKinds.MatchString(string(field.Name())) {
 			weight *= 10
 		}
 		kinds = append(kinds, slices.Repeat([]protoreflect.FieldDescriptor{field}, weight)...)
 	}
 	return kinds
+}
+
+func newVersion5Command() *clusterpb.Command {
+	command := &clusterpb.Command{}
+	kind := command.ProtoReflect().Mutable(versionKind).Message()
+	kind.Set(kind.Descriptor().Fields().ByName("version"), protoreflect.ValueOfUint32(5))
+	return command
 }
 
 func getValue[Value any](value Value, err error) Value {
@@ -162,6 +186,9 @@ func main() {
 		writeValue(step{State: getValue(state.Encode())})
 		for index := uint64(1); index <= commandsPerSeed; index++ {
 			command := drawCommand(random, state, kinds)
+			if index == 1 && versionKind != nil {
+				command = newVersion5Command()
+			}
 			next := step{Index: index, Command: getValue(proto.Marshal(command))}
 			var err error
 			next.Effect, err = state.Apply(index, command)
