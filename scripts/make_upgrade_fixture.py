@@ -5,7 +5,8 @@ Usage: scripts/make_upgrade_fixture.py BULKMOVER_BINARY OUTPUT.zip
 
 Run it with the binary of a release, and put the output in internal/testing/scenario/testdata/upgrade. There,
 TestDataOfEarlierReleaseOpensAndCompletes starts the current code on it. The archive has the directory of
-`bulkmover dev`, and expected.json with the acknowledged records and the IDs that the test needs.
+`bulkmover dev`, backups/ with a full and an incremental backup of a split partition, and expected.json with the
+acknowledged records and the IDs that the test needs.
 """
 
 import json
@@ -111,8 +112,20 @@ class Cluster:
             process.wait()
 
 
+def prepare_backups(cluster):
+    """Splits a partition across both groups, backs it up twice, and returns the records of the second backup."""
+    cluster.create_partition("split", 1, 100)
+    cluster.run_command("partition", "set", "split", "--atomic-prefix", "key")
+    cluster.run_command("partition", "split", "split", "--at", "key/000050", "--to", 2)
+    for _ in range(2):
+        cluster.change_records("split")
+        cluster.run_command("backup", "create", "split", cluster.directory / "backups")
+    return dict(cluster.records["split"])
+
+
 def prepare_state(cluster):
     """Starts the moves and the repair, and returns the content of expected.json."""
+    backup_records = prepare_backups(cluster)
     for name, group, record_count in [("kept", 1, 300), ("copying", 1, 1000), ("paused", 1, 600), ("queued", 1, 100),
                                       ("ready", 2, 300), ("dropped", 2, 100)]:
         cluster.create_partition(name, group, record_count)
@@ -151,7 +164,8 @@ def prepare_state(cluster):
     for name in "copying", "paused", "queued", "ready":
         if (state := cluster.get_move(moves[name])["state"]) != name:
             sys.exit(f"the move of partition {name} is in state {state}")
-    return {"move_ids": moves, "repairing_node_id": follower, "records": cluster.records}
+    return {"move_ids": moves, "repairing_node_id": follower, "records": cluster.records,
+            "backup_records": backup_records}
 
 
 def main():
@@ -166,7 +180,8 @@ def main():
             cluster.kill_all_nodes()
         with zipfile.ZipFile(sys.argv[2], "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
             archive.writestr("expected.json", json.dumps(expected))
-            for path in [directory / "layout.json", *sorted(directory.glob("node-*/**/*"))]:
+            for path in [directory / "layout.json", *sorted(directory.glob("node-*/**/*")),
+                         *sorted(directory.glob("backups/**/*"))]:
                 archive.write(path, path.relative_to(directory))
 
 

@@ -60,11 +60,14 @@ const file_clustergrpc_services_proto_rawDesc = "" +
 	"\x10LimitStagingRate\x12-.bulkmover.cluster.v1.LimitStagingRateRequest\x1a\x13.bulkmover.v1.Empty2\xbb\x01\n" +
 	"\x10ProgressRecorder\x12f\n" +
 	"\x10GetGroupProgress\x12-.bulkmover.cluster.v1.GetGroupProgressRequest\x1a#.bulkmover.cluster.v1.GroupProgress\x12?\n" +
-	"\rAnnounceGroup\x12\x19.bulkmover.v1.GroupStatus\x1a\x13.bulkmover.v1.Empty2\xfd\x06\n" +
+	"\rAnnounceGroup\x12\x19.bulkmover.v1.GroupStatus\x1a\x13.bulkmover.v1.Empty2\xa1\b\n" +
 	"\x06Backup\x12b\n" +
 	"\vHoldChanges\x12(.bulkmover.cluster.v1.HoldChangesRequest\x1a).bulkmover.cluster.v1.HoldChangesResponse\x12T\n" +
-	"\fDownloadFile\x12\x1f.bulkmover.cluster.v1.FileBlock\x1a\x1f.bulkmover.cluster.v1.FileBlock(\x010\x01\x12S\n" +
-	"\vUploadChunk\x12\x1f.bulkmover.cluster.v1.FileBlock\x1a\x1f.bulkmover.cluster.v1.FileBlock(\x010\x01\x12O\n" +
+	"\fDownloadFile\x12\x1f.bulkmover.cluster.v1.FileBlock\x1a\x1f.bulkmover.cluster.v1.FileBlock(\x010\x01\x12R\n" +
+	"\n" +
+	"UploadFile\x12\x1f.bulkmover.cluster.v1.FileBlock\x1a\x1f.bulkmover.cluster.v1.FileBlock(\x010\x01\x12T\n" +
+	"\bReadFile\x12%.bulkmover.cluster.v1.ReadFileRequest\x1a\x1f.bulkmover.cluster.v1.FileBlock0\x01\x12M\n" +
+	"\vUploadChunk\x12\x1f.bulkmover.cluster.v1.FileBlock\x1a\x1b.bulkmover.cluster.v1.Chunk(\x01\x12O\n" +
 	"\aPropose\x12\x1d.bulkmover.cluster.v1.Command\x1a%.bulkmover.cluster.v1.ProposeResponse\x12X\n" +
 	"\n" +
 	"WatchStore\x12'.bulkmover.cluster.v1.WatchStoreRequest\x1a!.bulkmover.cluster.v1.StoreReport\x12_\n" +
@@ -103,21 +106,23 @@ var file_clustergrpc_services_proto_goTypes = []any{
 	(*messagepb.GroupStatus)(nil),               // 24: bulkmover.v1.GroupStatus
 	(*clusterpb.HoldChangesRequest)(nil),        // 25: bulkmover.cluster.v1.HoldChangesRequest
 	(*clusterpb.FileBlock)(nil),                 // 26: bulkmover.cluster.v1.FileBlock
-	(*clusterpb.ReadLogEntriesResponse)(nil),    // 27: bulkmover.cluster.v1.ReadLogEntriesResponse
-	(*clusterpb.ListRemovedStoresResponse)(nil), // 28: bulkmover.cluster.v1.ListRemovedStoresResponse
-	(*clusterpb.ProposeResponse)(nil),           // 29: bulkmover.cluster.v1.ProposeResponse
-	(*messagepb.NodeStatus)(nil),                // 30: bulkmover.v1.NodeStatus
-	(*messagepb.ListPartitionsResponse)(nil),    // 31: bulkmover.v1.ListPartitionsResponse
-	(*messagepb.KeySample)(nil),                 // 32: bulkmover.v1.KeySample
-	(*messagepb.SplitPlan)(nil),                 // 33: bulkmover.v1.SplitPlan
-	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 34: bulkmover.cluster.v1.GetOutgoingMoveResponse
-	(*clusterpb.VerifyStoreResponse)(nil),       // 35: bulkmover.cluster.v1.VerifyStoreResponse
-	(*clusterpb.DigestSamples)(nil),             // 36: bulkmover.cluster.v1.DigestSamples
-	(*clusterpb.StoreReport)(nil),               // 37: bulkmover.cluster.v1.StoreReport
-	(*clusterpb.SplitRangeResponse)(nil),        // 38: bulkmover.cluster.v1.SplitRangeResponse
-	(*clusterpb.CallProgress)(nil),              // 39: bulkmover.cluster.v1.CallProgress
-	(*clusterpb.GroupProgress)(nil),             // 40: bulkmover.cluster.v1.GroupProgress
-	(*clusterpb.HoldChangesResponse)(nil),       // 41: bulkmover.cluster.v1.HoldChangesResponse
+	(*clusterpb.ReadFileRequest)(nil),           // 27: bulkmover.cluster.v1.ReadFileRequest
+	(*clusterpb.ReadLogEntriesResponse)(nil),    // 28: bulkmover.cluster.v1.ReadLogEntriesResponse
+	(*clusterpb.ListRemovedStoresResponse)(nil), // 29: bulkmover.cluster.v1.ListRemovedStoresResponse
+	(*clusterpb.ProposeResponse)(nil),           // 30: bulkmover.cluster.v1.ProposeResponse
+	(*messagepb.NodeStatus)(nil),                // 31: bulkmover.v1.NodeStatus
+	(*messagepb.ListPartitionsResponse)(nil),    // 32: bulkmover.v1.ListPartitionsResponse
+	(*messagepb.KeySample)(nil),                 // 33: bulkmover.v1.KeySample
+	(*messagepb.SplitPlan)(nil),                 // 34: bulkmover.v1.SplitPlan
+	(*clusterpb.GetOutgoingMoveResponse)(nil),   // 35: bulkmover.cluster.v1.GetOutgoingMoveResponse
+	(*clusterpb.VerifyStoreResponse)(nil),       // 36: bulkmover.cluster.v1.VerifyStoreResponse
+	(*clusterpb.DigestSamples)(nil),             // 37: bulkmover.cluster.v1.DigestSamples
+	(*clusterpb.StoreReport)(nil),               // 38: bulkmover.cluster.v1.StoreReport
+	(*clusterpb.SplitRangeResponse)(nil),        // 39: bulkmover.cluster.v1.SplitRangeResponse
+	(*clusterpb.CallProgress)(nil),              // 40: bulkmover.cluster.v1.CallProgress
+	(*clusterpb.GroupProgress)(nil),             // 41: bulkmover.cluster.v1.GroupProgress
+	(*clusterpb.HoldChangesResponse)(nil),       // 42: bulkmover.cluster.v1.HoldChangesResponse
+	(*clusterpb.Chunk)(nil),                     // 43: bulkmover.cluster.v1.Chunk
 }
 var file_clustergrpc_services_proto_depIdxs = []int32{
 	0,  // 0: bulkmover.cluster.v1.RaftTransport.Send:input_type -> bulkmover.cluster.v1.RaftBatch
@@ -150,54 +155,58 @@ var file_clustergrpc_services_proto_depIdxs = []int32{
 	24, // 27: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:input_type -> bulkmover.v1.GroupStatus
 	25, // 28: bulkmover.cluster.v1.Backup.HoldChanges:input_type -> bulkmover.cluster.v1.HoldChangesRequest
 	26, // 29: bulkmover.cluster.v1.Backup.DownloadFile:input_type -> bulkmover.cluster.v1.FileBlock
-	26, // 30: bulkmover.cluster.v1.Backup.UploadChunk:input_type -> bulkmover.cluster.v1.FileBlock
-	8,  // 31: bulkmover.cluster.v1.Backup.Propose:input_type -> bulkmover.cluster.v1.Command
-	17, // 32: bulkmover.cluster.v1.Backup.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
-	18, // 33: bulkmover.cluster.v1.Backup.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
-	19, // 34: bulkmover.cluster.v1.Backup.Export:input_type -> bulkmover.cluster.v1.ExportRequest
-	20, // 35: bulkmover.cluster.v1.Backup.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
-	21, // 36: bulkmover.cluster.v1.Backup.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
-	22, // 37: bulkmover.cluster.v1.Backup.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
-	0,  // 38: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
-	1,  // 39: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
-	10, // 40: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
-	27, // 41: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
-	28, // 42: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
-	10, // 43: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
-	10, // 44: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
-	10, // 45: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
-	10, // 46: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
-	10, // 47: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
-	29, // 48: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	24, // 49: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
-	30, // 50: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
-	31, // 51: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	32, // 52: bulkmover.cluster.v1.Peer.SampleKeys:output_type -> bulkmover.v1.KeySample
-	33, // 53: bulkmover.cluster.v1.Peer.FindMiddleKey:output_type -> bulkmover.v1.SplitPlan
-	34, // 54: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
-	10, // 55: bulkmover.cluster.v1.Peer.ConfirmCommit:output_type -> bulkmover.v1.Empty
-	35, // 56: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
-	36, // 57: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
-	37, // 58: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	38, // 59: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	39, // 60: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 61: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
-	39, // 62: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 63: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	40, // 64: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
-	10, // 65: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:output_type -> bulkmover.v1.Empty
-	41, // 66: bulkmover.cluster.v1.Backup.HoldChanges:output_type -> bulkmover.cluster.v1.HoldChangesResponse
-	26, // 67: bulkmover.cluster.v1.Backup.DownloadFile:output_type -> bulkmover.cluster.v1.FileBlock
-	26, // 68: bulkmover.cluster.v1.Backup.UploadChunk:output_type -> bulkmover.cluster.v1.FileBlock
-	29, // 69: bulkmover.cluster.v1.Backup.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
-	37, // 70: bulkmover.cluster.v1.Backup.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
-	38, // 71: bulkmover.cluster.v1.Backup.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
-	39, // 72: bulkmover.cluster.v1.Backup.Export:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 73: bulkmover.cluster.v1.Backup.ReleaseExport:output_type -> bulkmover.v1.Empty
-	39, // 74: bulkmover.cluster.v1.Backup.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
-	10, // 75: bulkmover.cluster.v1.Backup.LimitStagingRate:output_type -> bulkmover.v1.Empty
-	38, // [38:76] is the sub-list for method output_type
-	0,  // [0:38] is the sub-list for method input_type
+	26, // 30: bulkmover.cluster.v1.Backup.UploadFile:input_type -> bulkmover.cluster.v1.FileBlock
+	27, // 31: bulkmover.cluster.v1.Backup.ReadFile:input_type -> bulkmover.cluster.v1.ReadFileRequest
+	26, // 32: bulkmover.cluster.v1.Backup.UploadChunk:input_type -> bulkmover.cluster.v1.FileBlock
+	8,  // 33: bulkmover.cluster.v1.Backup.Propose:input_type -> bulkmover.cluster.v1.Command
+	17, // 34: bulkmover.cluster.v1.Backup.WatchStore:input_type -> bulkmover.cluster.v1.WatchStoreRequest
+	18, // 35: bulkmover.cluster.v1.Backup.SplitRange:input_type -> bulkmover.cluster.v1.SplitRangeRequest
+	19, // 36: bulkmover.cluster.v1.Backup.Export:input_type -> bulkmover.cluster.v1.ExportRequest
+	20, // 37: bulkmover.cluster.v1.Backup.ReleaseExport:input_type -> bulkmover.cluster.v1.ReleaseExportRequest
+	21, // 38: bulkmover.cluster.v1.Backup.StageFile:input_type -> bulkmover.cluster.v1.StageFileRequest
+	22, // 39: bulkmover.cluster.v1.Backup.LimitStagingRate:input_type -> bulkmover.cluster.v1.LimitStagingRateRequest
+	0,  // 40: bulkmover.cluster.v1.RaftTransport.Send:output_type -> bulkmover.cluster.v1.RaftBatch
+	1,  // 41: bulkmover.cluster.v1.Peer.ExchangeStatus:output_type -> bulkmover.cluster.v1.ReplicaStatus
+	10, // 42: bulkmover.cluster.v1.Peer.Join:output_type -> bulkmover.v1.Empty
+	28, // 43: bulkmover.cluster.v1.Peer.ReadLogEntries:output_type -> bulkmover.cluster.v1.ReadLogEntriesResponse
+	29, // 44: bulkmover.cluster.v1.Peer.ListRemovedStores:output_type -> bulkmover.cluster.v1.ListRemovedStoresResponse
+	10, // 45: bulkmover.cluster.v1.Peer.RemoveMember:output_type -> bulkmover.v1.Empty
+	10, // 46: bulkmover.cluster.v1.Peer.TransferLeader:output_type -> bulkmover.v1.Empty
+	10, // 47: bulkmover.cluster.v1.Peer.PrepareHandover:output_type -> bulkmover.v1.Empty
+	10, // 48: bulkmover.cluster.v1.Peer.OfferLeadership:output_type -> bulkmover.v1.Empty
+	10, // 49: bulkmover.cluster.v1.Peer.WarmCache:output_type -> bulkmover.v1.Empty
+	30, // 50: bulkmover.cluster.v1.Peer.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	24, // 51: bulkmover.cluster.v1.Peer.GetGroupStatus:output_type -> bulkmover.v1.GroupStatus
+	31, // 52: bulkmover.cluster.v1.Peer.GetNodeStatus:output_type -> bulkmover.v1.NodeStatus
+	32, // 53: bulkmover.cluster.v1.Peer.DescribePartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	33, // 54: bulkmover.cluster.v1.Peer.SampleKeys:output_type -> bulkmover.v1.KeySample
+	34, // 55: bulkmover.cluster.v1.Peer.FindMiddleKey:output_type -> bulkmover.v1.SplitPlan
+	35, // 56: bulkmover.cluster.v1.Peer.GetOutgoingMove:output_type -> bulkmover.cluster.v1.GetOutgoingMoveResponse
+	10, // 57: bulkmover.cluster.v1.Peer.ConfirmCommit:output_type -> bulkmover.v1.Empty
+	36, // 58: bulkmover.cluster.v1.Peer.VerifyStore:output_type -> bulkmover.cluster.v1.VerifyStoreResponse
+	37, // 59: bulkmover.cluster.v1.Peer.GetDigestSamples:output_type -> bulkmover.cluster.v1.DigestSamples
+	38, // 60: bulkmover.cluster.v1.Peer.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	39, // 61: bulkmover.cluster.v1.Peer.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	40, // 62: bulkmover.cluster.v1.Peer.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 63: bulkmover.cluster.v1.Peer.ReleaseExport:output_type -> bulkmover.v1.Empty
+	40, // 64: bulkmover.cluster.v1.Peer.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 65: bulkmover.cluster.v1.Peer.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	41, // 66: bulkmover.cluster.v1.ProgressRecorder.GetGroupProgress:output_type -> bulkmover.cluster.v1.GroupProgress
+	10, // 67: bulkmover.cluster.v1.ProgressRecorder.AnnounceGroup:output_type -> bulkmover.v1.Empty
+	42, // 68: bulkmover.cluster.v1.Backup.HoldChanges:output_type -> bulkmover.cluster.v1.HoldChangesResponse
+	26, // 69: bulkmover.cluster.v1.Backup.DownloadFile:output_type -> bulkmover.cluster.v1.FileBlock
+	26, // 70: bulkmover.cluster.v1.Backup.UploadFile:output_type -> bulkmover.cluster.v1.FileBlock
+	26, // 71: bulkmover.cluster.v1.Backup.ReadFile:output_type -> bulkmover.cluster.v1.FileBlock
+	43, // 72: bulkmover.cluster.v1.Backup.UploadChunk:output_type -> bulkmover.cluster.v1.Chunk
+	30, // 73: bulkmover.cluster.v1.Backup.Propose:output_type -> bulkmover.cluster.v1.ProposeResponse
+	38, // 74: bulkmover.cluster.v1.Backup.WatchStore:output_type -> bulkmover.cluster.v1.StoreReport
+	39, // 75: bulkmover.cluster.v1.Backup.SplitRange:output_type -> bulkmover.cluster.v1.SplitRangeResponse
+	40, // 76: bulkmover.cluster.v1.Backup.Export:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 77: bulkmover.cluster.v1.Backup.ReleaseExport:output_type -> bulkmover.v1.Empty
+	40, // 78: bulkmover.cluster.v1.Backup.StageFile:output_type -> bulkmover.cluster.v1.CallProgress
+	10, // 79: bulkmover.cluster.v1.Backup.LimitStagingRate:output_type -> bulkmover.v1.Empty
+	40, // [40:80] is the sub-list for method output_type
+	0,  // [0:40] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

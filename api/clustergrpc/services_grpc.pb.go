@@ -1355,6 +1355,8 @@ var ProgressRecorder_ServiceDesc = grpc.ServiceDesc{
 const (
 	Backup_HoldChanges_FullMethodName      = "/bulkmover.cluster.v1.Backup/HoldChanges"
 	Backup_DownloadFile_FullMethodName     = "/bulkmover.cluster.v1.Backup/DownloadFile"
+	Backup_UploadFile_FullMethodName       = "/bulkmover.cluster.v1.Backup/UploadFile"
+	Backup_ReadFile_FullMethodName         = "/bulkmover.cluster.v1.Backup/ReadFile"
 	Backup_UploadChunk_FullMethodName      = "/bulkmover.cluster.v1.Backup/UploadChunk"
 	Backup_Propose_FullMethodName          = "/bulkmover.cluster.v1.Backup/Propose"
 	Backup_WatchStore_FullMethodName       = "/bulkmover.cluster.v1.Backup/WatchStore"
@@ -1376,9 +1378,12 @@ type BackupClient interface {
 	HoldChanges(ctx context.Context, in *clusterpb.HoldChangesRequest, opts ...grpc.CallOption) (*clusterpb.HoldChangesResponse, error)
 	// DownloadFile sends a file that Export has built.
 	DownloadFile(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error)
-	// UploadChunk receives and checks a chunk's file, and holds it like one that Export has built. It returns the chunk with
+	// UploadFile receives and checks a chunk's file, and holds it like one that Export has built. It returns the chunk with
 	// the summary that it has computed from the records.
-	UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error)
+	UploadFile(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error)
+	// Those two need cluster version 6. Before it, ReadFile and UploadChunk carry the plain content of the file.
+	ReadFile(ctx context.Context, in *clusterpb.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.FileBlock], error)
+	UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk], error)
 	// Propose (leader) takes only an Ingest of chunks into a restore.
 	Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error)
 	WatchStore(ctx context.Context, in *clusterpb.WatchStoreRequest, opts ...grpc.CallOption) (*clusterpb.StoreReport, error)
@@ -1420,9 +1425,9 @@ func (c *backupClient) DownloadFile(ctx context.Context, opts ...grpc.CallOption
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_DownloadFileClient = grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock]
 
-func (c *backupClient) UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error) {
+func (c *backupClient) UploadFile(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[1], Backup_UploadChunk_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[1], Backup_UploadFile_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1431,7 +1436,39 @@ func (c *backupClient) UploadChunk(ctx context.Context, opts ...grpc.CallOption)
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Backup_UploadChunkClient = grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock]
+type Backup_UploadFileClient = grpc.BidiStreamingClient[clusterpb.FileBlock, clusterpb.FileBlock]
+
+func (c *backupClient) ReadFile(ctx context.Context, in *clusterpb.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.FileBlock], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[2], Backup_ReadFile_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[clusterpb.ReadFileRequest, clusterpb.FileBlock]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ReadFileClient = grpc.ServerStreamingClient[clusterpb.FileBlock]
+
+func (c *backupClient) UploadChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[3], Backup_UploadChunk_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[clusterpb.FileBlock, clusterpb.Chunk]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_UploadChunkClient = grpc.ClientStreamingClient[clusterpb.FileBlock, clusterpb.Chunk]
 
 func (c *backupClient) Propose(ctx context.Context, in *clusterpb.Command, opts ...grpc.CallOption) (*clusterpb.ProposeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -1465,7 +1502,7 @@ func (c *backupClient) SplitRange(ctx context.Context, in *clusterpb.SplitRangeR
 
 func (c *backupClient) Export(ctx context.Context, in *clusterpb.ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[2], Backup_Export_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[4], Backup_Export_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1494,7 +1531,7 @@ func (c *backupClient) ReleaseExport(ctx context.Context, in *clusterpb.ReleaseE
 
 func (c *backupClient) StageFile(ctx context.Context, in *clusterpb.StageFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[clusterpb.CallProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[3], Backup_StageFile_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[5], Backup_StageFile_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1532,9 +1569,12 @@ type BackupServer interface {
 	HoldChanges(context.Context, *clusterpb.HoldChangesRequest) (*clusterpb.HoldChangesResponse, error)
 	// DownloadFile sends a file that Export has built.
 	DownloadFile(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error
-	// UploadChunk receives and checks a chunk's file, and holds it like one that Export has built. It returns the chunk with
+	// UploadFile receives and checks a chunk's file, and holds it like one that Export has built. It returns the chunk with
 	// the summary that it has computed from the records.
-	UploadChunk(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error
+	UploadFile(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error
+	// Those two need cluster version 6. Before it, ReadFile and UploadChunk carry the plain content of the file.
+	ReadFile(*clusterpb.ReadFileRequest, grpc.ServerStreamingServer[clusterpb.FileBlock]) error
+	UploadChunk(grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]) error
 	// Propose (leader) takes only an Ingest of chunks into a restore.
 	Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error)
 	WatchStore(context.Context, *clusterpb.WatchStoreRequest) (*clusterpb.StoreReport, error)
@@ -1559,7 +1599,13 @@ func (UnimplementedBackupServer) HoldChanges(context.Context, *clusterpb.HoldCha
 func (UnimplementedBackupServer) DownloadFile(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error {
 	return status.Error(codes.Unimplemented, "method DownloadFile not implemented")
 }
-func (UnimplementedBackupServer) UploadChunk(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error {
+func (UnimplementedBackupServer) UploadFile(grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]) error {
+	return status.Error(codes.Unimplemented, "method UploadFile not implemented")
+}
+func (UnimplementedBackupServer) ReadFile(*clusterpb.ReadFileRequest, grpc.ServerStreamingServer[clusterpb.FileBlock]) error {
+	return status.Error(codes.Unimplemented, "method ReadFile not implemented")
+}
+func (UnimplementedBackupServer) UploadChunk(grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]) error {
 	return status.Error(codes.Unimplemented, "method UploadChunk not implemented")
 }
 func (UnimplementedBackupServer) Propose(context.Context, *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
@@ -1629,12 +1675,30 @@ func _Backup_DownloadFile_Handler(srv interface{}, stream grpc.ServerStream) err
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_DownloadFileServer = grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]
 
-func _Backup_UploadChunk_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(BackupServer).UploadChunk(&grpc.GenericServerStream[clusterpb.FileBlock, clusterpb.FileBlock]{ServerStream: stream})
+func _Backup_UploadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BackupServer).UploadFile(&grpc.GenericServerStream[clusterpb.FileBlock, clusterpb.FileBlock]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Backup_UploadChunkServer = grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]
+type Backup_UploadFileServer = grpc.BidiStreamingServer[clusterpb.FileBlock, clusterpb.FileBlock]
+
+func _Backup_ReadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(clusterpb.ReadFileRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).ReadFile(m, &grpc.GenericServerStream[clusterpb.ReadFileRequest, clusterpb.FileBlock]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ReadFileServer = grpc.ServerStreamingServer[clusterpb.FileBlock]
+
+func _Backup_UploadChunk_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BackupServer).UploadChunk(&grpc.GenericServerStream[clusterpb.FileBlock, clusterpb.Chunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_UploadChunkServer = grpc.ClientStreamingServer[clusterpb.FileBlock, clusterpb.Chunk]
 
 func _Backup_Propose_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(clusterpb.Command)
@@ -1788,9 +1852,19 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 		{
+			StreamName:    "UploadFile",
+			Handler:       _Backup_UploadFile_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "ReadFile",
+			Handler:       _Backup_ReadFile_Handler,
+			ServerStreams: true,
+		},
+		{
 			StreamName:    "UploadChunk",
 			Handler:       _Backup_UploadChunk_Handler,
-			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{

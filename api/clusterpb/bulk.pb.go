@@ -39,9 +39,11 @@ type ReadFileRequest struct {
 	// As in ExportRequest.
 	MinBytesPerSecond uint64 `protobuf:"varint,9,opt,name=min_bytes_per_second,json=minBytesPerSecond,proto3" json:"min_bytes_per_second,omitempty"`
 	// Whether the node is a forwarder, whose own download may not have begun yet.
-	IsForwarded   bool `protobuf:"varint,10,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForwarded bool `protobuf:"varint,10,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// Only for Backup.ReadFile: the operator's limit on this download; 0 is no limit.
+	MaxBytesPerSecond uint64 `protobuf:"varint,370,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadFileRequest) Reset() {
@@ -151,6 +153,13 @@ func (x *ReadFileRequest) GetIsForwarded() bool {
 	return false
 }
 
+func (x *ReadFileRequest) GetMaxBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
+	}
+	return 0
+}
+
 type ReadFileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the node does not send the file. It then closes the connection.
@@ -209,7 +218,7 @@ var File_clusterpb_bulk_proto protoreflect.FileDescriptor
 
 const file_clusterpb_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/bulk.proto\x12\x14bulkmover.cluster.v1\x1a\x14clusterpb/peer.proto\x1a\x15clusterpb/store.proto\"\xaf\x03\n" +
+	"\x14clusterpb/bulk.proto\x12\x14bulkmover.cluster.v1\x1a\x14clusterpb/peer.proto\x1a\x15clusterpb/store.proto\"\xe1\x03\n" +
 	"\x0fReadFileRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\x04R\x0fprotocolVersion\x120\n" +
 	"\x14max_protocol_version\x18< \x01(\x04R\x12maxProtocolVersion\x12\x1d\n" +
@@ -223,7 +232,8 @@ const file_clusterpb_bulk_proto_rawDesc = "" +
 	"\bpriority\x18\b \x01(\x0e2\x1e.bulkmover.cluster.v1.PriorityR\bpriority\x12/\n" +
 	"\x14min_bytes_per_second\x18\t \x01(\x04R\x11minBytesPerSecond\x12!\n" +
 	"\fis_forwarded\x18\n" +
-	" \x01(\bR\visForwarded\"T\n" +
+	" \x01(\bR\visForwarded\x120\n" +
+	"\x14max_bytes_per_second\x18\xf2\x02 \x01(\x04R\x11maxBytesPerSecond\"T\n" +
 	"\x10ReadFileResponse\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12&\n" +
 	"\x0eaccepts_delays\x18\x96\x01 \x01(\bR\racceptsDelaysB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"

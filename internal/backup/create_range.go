@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -50,12 +51,15 @@ type rangeBackup struct {
 	fail context.CancelCauseFunc
 	// storedFiles has the checksum of each file that is in the location.
 	storedFiles sync.Map
+	// limitedDownload admits one Backup.ReadFile at a time under a rate limit, which the node applies to each.
+	limitedDownload *semaphore.Weighted
 }
 
 func (c *creation) newRangeBackup(described *bulkmoverpb.Partition) *rangeBackup {
 	group := c.getGroupAddress(described.Group)
 	return &rangeBackup{
 		creation: c, name: described.Name, group: group, leader: clustergrpc.NewBackupClient(c.pool.NewGroupCaller(group.ListAddresses())),
+		limitedDownload: semaphore.NewWeighted(1),
 	}
 }
 
@@ -194,6 +198,9 @@ func (b *rangeBackup) downloadFile(ctx context.Context, request *clusterpb.Stage
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if b.needsVersion5Streams() {
+		return b.readVersion5Stream(ctx, node, request, content, reportProgress)
+	}
 	stream, err := node.DownloadFile(ctx)
 	if err != nil {
 		return err

@@ -79,6 +79,9 @@ func (e rejectedError) Unwrap() error { return e.error }
 func (c *Cluster) Restore(
 	ctx context.Context, source location.Location, manifest *repository.Manifest, options RestoreOptions,
 ) (*bulkmoverpb.Restore, error) {
+	if err := options.CheckClusterVersion(c.status.Load().ClusterVersion); err != nil {
+		return nil, err
+	}
 	reader, err := repository.OpenReader(ctx, source, manifest)
 	if err != nil {
 		return nil, err
@@ -96,6 +99,7 @@ func (c *Cluster) Restore(
 	if err != nil {
 		return nil, err
 	}
+	begun.Group = cmp.Or(begun.Group, options.Group) // The release of cluster version 5 omits it.
 	running := &restore{Cluster: c, options: options, reader: reader}
 	running.latest.Store(begun)
 	if err = running.copyChunks(ctx, summary.LogicalBytes); err == nil {
@@ -213,11 +217,15 @@ func (r *restore) uploadChunk(ctx context.Context, call transfer.Call, chunk *cl
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := node.UploadChunk(ctx)
+	header := &clusterpb.FileBlock{StoreId: r.latest.Load().Id, Chunk: chunk}
+	if r.needsVersion5Streams() {
+		return writeVersion5Stream(ctx, node, call, header, content)
+	}
+	stream, err := node.UploadFile(ctx)
 	if err != nil {
 		return nil, err
 	}
-	_ = stream.Send(&clusterpb.FileBlock{StoreId: r.latest.Load().Id, Chunk: chunk}) // The next Recv returns the cause of a failure.
+	_ = stream.Send(header) // The next Recv returns the cause of a failure.
 	err = r.bulk.SendExternalFile(ctx, filestream.NewConnection(stream, cancel), func(*clusterpb.File) (io.ReadCloser, bool) {
 		return io.NopCloser(&progressReader{content: content, onProgress: call.ReportProgress}), true
 	})

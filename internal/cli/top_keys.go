@@ -43,6 +43,9 @@ func (in *invocation) fetchTopKeysView(limit int) (view topKeysView, _ error) {
 	if err != nil {
 		return view, err
 	}
+	if err := clusterpb.CheckClusterVersion(cluster.Groups[0].GetActiveVersion(), clusterpb.ClusterVersion5, "key sampling"); err != nil {
+		return view, err
+	}
 	var ranges []*bulkmoverpb.Partition
 	for _, group := range cluster.Groups[1:] {
 		ranges = append(ranges, group.HotPartitions...)
@@ -57,7 +60,7 @@ func (in *invocation) fetchTopKeysView(limit int) (view topKeysView, _ error) {
 		})
 	}
 	if err := calls.Wait(); err != nil {
-		return view, in.explainUnsupported(clusterpb.ClusterVersion5, "key sampling", err)
+		return view, err
 	}
 	for index, sample := range samples {
 		view.Keys = append(view.Keys, newHotKeyViews(ranges[index].Name, sample.Keys)...)

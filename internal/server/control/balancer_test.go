@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/server/balancer"
 	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
@@ -30,10 +31,11 @@ func TestBalancerRecordsSurviveLeaderChange(t *testing.T) {
 		fmt.Sprint(status.Settings.IsEnabled, status.Settings.PinnedPartitions, status.RecentActions[0].Reason), "true [p]recorded")
 }
 
-func TestBalancerNeedsClusterVersion5(t *testing.T) {
+func TestBalancerNeedsClusterVersion6(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 0, Config{})
 	c.resetControlVersion()
+	c.applyCommand(controlGroupID, clusterpb.NewSetClusterVersion(clusterpb.ClusterVersion5))
 	requireRefusal(c, (*Service).UpdateBalancer, &bulkmoverpb.UpdateBalancerRequest{IsEnabled: new(true)}, reasonInvalid, "finalize-upgrade")
 	if reason := mustCall(c, (*Service).GetBalancerStatus, nil).PauseReason; !strings.Contains(reason, "finalize-upgrade") {
 		t.Errorf("the pause reason is %q; expected the command that activates the balancer", reason)

@@ -88,34 +88,43 @@ func (s backupServer) DownloadFile(stream clustergrpc.Backup_DownloadFileServer)
 	})
 }
 
-func (s backupServer) UploadChunk(stream clustergrpc.Backup_UploadChunkServer) error {
+func (s backupServer) UploadFile(stream clustergrpc.Backup_UploadFileServer) error {
 	header, err := stream.Recv()
 	if err != nil {
 		return err
 	}
-	chunk := header.Chunk
-	if size := chunk.GetFile().GetSize(); size == 0 || size > repository.MaxFileBytes || chunk.Range == nil || keyrange.IsEmpty(chunk.Range) {
-		return bulkmoverpb.NewInvalid("an upload needs a key range, and a file of 1 to %d bytes", repository.MaxFileBytes)
-	}
 	ctx := stream.Context()
-	caller, _ := peer.FromContext(ctx)
-	request := &clusterpb.StageFileRequest{
-		StoreId: header.StoreId, File: chunk.File, Holder: clusterpb.NewPeerAddress(0, 0, caller.Addr.String()).Encode(),
-	}
 	err = filestream.Serve(stream, func(connection *filestream.Connection) error {
-		return s.bulk.HoldUpload(ctx, chunk.File, func(content *move.Buffer) (err error) {
-			if err := s.bulk.ReceiveExternalFile(ctx, connection, request, content, func(uint64) {}); err != nil {
-				return err
-			}
-			chunk.Summary, err = partition.ComputeChunkSummary(ctx, content, chunk.Range, s.budget.NewReadPacer(request))
-			if err != nil && ctx.Err() == nil {
-				return bulkmoverpb.NewInvalid("file %s: %v", chunk.File.FormatChecksum(), err)
-			}
-			return err
+		return s.holdUploadedChunk(ctx, header, func(request *clusterpb.StageFileRequest, content *move.Buffer) error {
+			return s.bulk.ReceiveExternalFile(ctx, connection, request, content, func(uint64) {})
 		})
 	})
 	if err != nil {
 		return err
 	}
-	return stream.Send(&clusterpb.FileBlock{Chunk: chunk})
+	return stream.Send(&clusterpb.FileBlock{Chunk: header.Chunk})
+}
+
+// holdUploadedChunk holds the file with which receive fills content, and sets the summary of header.Chunk.
+func (s backupServer) holdUploadedChunk(
+	ctx context.Context, header *clusterpb.FileBlock, receive func(request *clusterpb.StageFileRequest, content *move.Buffer) error,
+) error {
+	chunk := header.Chunk
+	if size := chunk.GetFile().GetSize(); size == 0 || size > repository.MaxFileBytes || chunk.Range == nil || keyrange.IsEmpty(chunk.Range) {
+		return bulkmoverpb.NewInvalid("an upload needs a key range, and a file of 1 to %d bytes", repository.MaxFileBytes)
+	}
+	caller, _ := peer.FromContext(ctx)
+	request := &clusterpb.StageFileRequest{
+		StoreId: header.StoreId, File: chunk.File, Holder: clusterpb.NewPeerAddress(0, 0, caller.Addr.String()).Encode(),
+	}
+	return s.bulk.HoldUpload(ctx, chunk.File, func(content *move.Buffer) (err error) {
+		if err := receive(request, content); err != nil {
+			return err
+		}
+		chunk.Summary, err = partition.ComputeChunkSummary(ctx, content, chunk.Range, s.budget.NewReadPacer(request))
+		if err != nil && ctx.Err() == nil {
+			return bulkmoverpb.NewInvalid("file %s: %v", chunk.File.FormatChecksum(), err)
+		}
+		return err
+	})
 }

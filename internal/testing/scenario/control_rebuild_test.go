@@ -8,6 +8,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/previousrelease"
 )
 
 // loseControlDisks starts the control nodes with empty data directories.
@@ -195,7 +196,11 @@ func TestRebuildContinuesOnceAWaitingGroupIsAccepted(t *testing.T) {
 }
 
 func TestRebuildOfTheControlGroupFinalizesTheUpgrade(t *testing.T) {
-	c := startUnfinalizedCluster(t)
+	runForEachRelease(t, checkFinalizationByRebuild)
+}
+
+func checkFinalizationByRebuild(t *testing.T, release previousrelease.Release) {
+	c := startUnfinalizedClusterOf(t, release)
 	records := c.newRecordSet("resident", sourceGroup)
 	records.putRecord("key", "value")
 	id := c.startReadyMove(records.partition, destinationGroup)

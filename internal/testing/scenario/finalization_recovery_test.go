@@ -7,12 +7,25 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
+	"github.com/porchester-graph/bulkmover/internal/testing/previousrelease"
 	"github.com/porchester-graph/bulkmover/internal/testing/testslot"
 )
 
-// startUnfinalizedCluster returns a cluster of the previous release whose nodes all run the present binary.
+// startUnfinalizedCluster returns a cluster of cluster version 4 whose nodes all run the present binary.
 func startUnfinalizedCluster(t *testing.T) *testCluster {
-	previousBinary := getPreviousBinary(t)
+	return startUnfinalizedClusterOf(t, previousrelease.Third)
+}
+
+// runForEachRelease runs check as a parallel subtest for each release that upgrades node by node.
+func runForEachRelease(t *testing.T, check func(t *testing.T, release previousrelease.Release)) {
+	t.Parallel()
+	for _, release := range previousrelease.All {
+		t.Run(release.Commit, func(t *testing.T) { check(t, release) })
+	}
+}
+
+func startUnfinalizedClusterOf(t *testing.T, release previousrelease.Release) *testCluster {
+	previousBinary := getReleaseBinary(t, release)
 	t.Parallel()
 	testslot.Acquire(t)
 	c := startClusterWithBinary(t, previousBinary, t.TempDir())
@@ -68,7 +81,11 @@ func TestFinalizationOutlastsItsControlLeaderAndARebuild(t *testing.T) {
 }
 
 func TestRecoveredGroupsOfAnUnfinalizedClusterCanGoBack(t *testing.T) {
-	c := startUnfinalizedCluster(t)
+	runForEachRelease(t, checkRollbackAfterRecoveries)
+}
+
+func checkRollbackAfterRecoveries(t *testing.T, release previousrelease.Release) {
+	c := startUnfinalizedClusterOf(t, release)
 	dropped, resident := c.newRecordSet("dropped", sourceGroup), c.newRecordSet("resident", sourceGroup)
 	dropped.putRecord("key", "value")
 	resident.putRecord("key", "value")
@@ -83,7 +100,7 @@ func TestRecoveredGroupsOfAnUnfinalizedClusterCanGoBack(t *testing.T) {
 	c.rebuildGroup(destinationGroup)
 	c.waitUntilCurrent(sourceGroup)
 
-	c.switchBinary(c.KillNode, getPreviousBinary(t), slices.Concat(listNodesAt(0), listNodesAt(1), listNodesAt(2))...)
+	c.switchBinary(c.KillNode, getReleaseBinary(t, release), slices.Concat(listNodesAt(0), listNodesAt(1), listNodesAt(2))...)
 	c.runMove(resident.partition, destinationGroup)
 	resident.checkRecords(destinationGroup)
 	c.requireSilence(dropped.partition, listInitialMembers(sourceGroup)...)

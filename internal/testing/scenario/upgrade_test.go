@@ -36,6 +36,8 @@ type upgradeFixture struct {
 	MoveIDs         map[string]uint64            `json:"move_ids"`
 	Records         map[string]map[string]string `json:"records"`
 	RepairingNodeID int                          `json:"repairing_node_id"`
+	// BackupRecords are those of the latest backup of partition "split". The first three releases have neither.
+	BackupRecords map[string]string `json:"backup_records"`
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -61,6 +63,14 @@ func openUpgradeFixture(t *testing.T, path string) *upgradeFixture {
 func (f *upgradeFixture) extractFiles(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	requireNoError(t, os.CopyFS(directory, f.files))
+	return directory
+}
+
+func (f *upgradeFixture) extractBackups(t *testing.T) (directory string) {
+	backups, err := fs.Sub(f.files, "backups")
+	requireNoError(t, err)
+	directory = t.TempDir()
+	requireNoError(t, os.CopyFS(directory, backups))
 	return directory
 }
 
@@ -119,7 +129,11 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 	for name, values := range fixture.Records {
 		partitions[name] = &recordSet{cluster: c, partition: name, values: values, random: rand.NewChaCha8([32]byte{})}
 		partitions[name].checkScan()
-		partitions[name].putRandomRecords(0, 1000, 100)
+		if name == "split" {
+			partitions[name].putSingleRecords(0, 1000, 100)
+		} else {
+			partitions[name].putRandomRecords(0, 1000, 100)
+		}
 	}
 	listed, err := c.admin.ListPartitions(c.newContext(), &bulkmoverpb.ListPartitionsRequest{})
 	if len(listed.GetPartitions()) != len(partitions) {
@@ -133,7 +147,11 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 	// These two need no command.
 	c.waitForCompletion(moveIDs["copying"])
 	c.waitForCompletion(moveIDs["queued"])
-	c.waitForClusterVersion(clusterpb.ClusterVersion4, allGroups...)
+	if fixture.BackupRecords == nil {
+		c.waitForClusterVersion(clusterpb.ClusterVersion4, allGroups...)
+	} else {
+		c.waitForClusterVersion(clusterpb.ClusterVersion5, allGroups...)
+	}
 	commands := []string{fmt.Sprint("move reverse ", moveIDs["kept"]), "cluster finalize-upgrade"}
 	if strings.Contains(c.t.Name(), previousrelease.Third.Commit) {
 		slices.Reverse(commands) // The fixtures cover both orders.
@@ -142,6 +160,9 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 		c.runCommand("%s", command)
 	}
 
+	if fixture.BackupRecords != nil {
+		checkEarlierBackups(c, fixture, partitions["split"])
+	}
 	owners := map[string]uint64{"kept": 1, "ready": 1, "copying": 2, "paused": 2, "queued": 2, "repaired": 2}
 	for name, group := range owners {
 		partitions[name].checkRecords(group)
@@ -149,8 +170,27 @@ func checkUpgradedCluster(c *testCluster, fixture *upgradeFixture) {
 	}
 	c.waitForCleanUp(1, 2)
 	c.waitForCleanUp(2, 4)
+	c.requireNoStorageError()
+}
 
-	// A node that could not read its log or a store would have hidden that by copying everything from its peers.
+// checkEarlierBackups restores and continues the fixture's backups, and merges the ranges of split. It leaves neither partition.
+func checkEarlierBackups(c *testCluster, fixture *upgradeFixture, split *recordSet) {
+	directory := fixture.extractBackups(c.t)
+	c.runCommand("backup restore %s restored --partition split --group %d", directory, destinationGroup)
+	(&recordSet{cluster: c, partition: "restored", values: fixture.BackupRecords}).checkRecords(destinationGroup)
+	c.runCommand("backup create split %s", directory)
+	c.runCommand("backup restore %s continued --partition split --group %d", directory, destinationGroup)
+	(&recordSet{cluster: c, partition: "continued", values: split.values}).checkRecords(destinationGroup)
+	split.mergeAtIndex(50)
+	split.checkScan()
+	for _, name := range []string{"restored", "continued", "split"} {
+		c.checkReplicas(name, c.getPartition(name).Group)
+		c.runCommand("partition drop %s --yes", name)
+	}
+}
+
+// requireNoStorageError finds a node that could not read its log or a store, and has hidden that by copying from its peers.
+func (c *testCluster) requireNoStorageError() {
 	for _, node := range c.GetNodes() {
 		if discarded := c.listFiles(node.ID, "log.discarded"); len(discarded) > 0 {
 			c.t.Errorf("node %d discarded its Raft log", node.ID)

@@ -22,7 +22,7 @@ import (
 
 const seedCount, commandsPerSeed = 300, 1000
 
-var progressKinds = regexp.MustCompile(`^(create_partition|put_move|freeze|commit_move|mark_delivered|release_source|begin_incoming|ingest|activate|set_atomic_prefix|split_partition)$`)
+var progressKinds = regexp.MustCompile(`^(create_partition|put_move|freeze|commit_move|mark_delivered|release_source|begin_incoming|ingest|activate|set_atomic_prefix|split_partition|adjust_digest)$`)
 
 var commandKinds = (&clusterpb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 
@@ -45,13 +45,21 @@ type generator struct {
 	catalog   *catalog.Catalog
 	partition string
 	id        uint64
+	// split is the latest accepted split.
+	split acceptedSplit
 }
+
+type acceptedSplit struct{ index, lowerStoreID, upperStoreID uint64 }
 
 func (g generator) drawID(name string) uint64 {
 	record := g.catalog.GetPartition(g.partition)
 	switch {
 	case g.IntN(8) == 0:
 		return g.Uint64N(g.id + 3)
+	case name == "provisional_index":
+		return g.split.index
+	case name == "counterpart_store_id":
+		return g.split.lowerStoreID + g.split.upperStoreID - record.GetStoreId()
 	case strings.Contains(name, "attempt"):
 		return max(g.catalog.GetMove(g.id).GetAttempt(), record.GetIncoming().GetPreparedAttempt(), 1)
 	case strings.HasSuffix(name, "store_id"):
@@ -121,8 +129,8 @@ func (g generator) fillMessage(message protoreflect.Message) {
 	}
 }
 
-func drawCommand(random *rand.Rand, state *catalog.Catalog, kinds []protoreflect.FieldDescriptor) *clusterpb.Command {
-	g := generator{Rand: random, catalog: state, partition: []string{"p", "q"}[random.IntN(2)]}
+func drawCommand(random *rand.Rand, state *catalog.Catalog, kinds []protoreflect.FieldDescriptor, split acceptedSplit) *clusterpb.Command {
+	g := generator{Rand: random, catalog: state, partition: []string{"p", "q"}[random.IntN(2)], split: split}
 	g.id = max(state.GetPartition(g.partition).GetHighestId(), state.GetInventory().HighestOperationId*random.Uint64N(2))
 	g.id += random.Uint64N(4) / 3
 	command := &clusterpb.Command{}
@@ -184,8 +192,9 @@ func main() {
 			{NodeId: 1, Address: "a", ReplicaId: 1, Voter: true}, {NodeId: 2, Address: "b", ReplicaId: 2, Voter: true},
 		})
 		writeValue(step{State: getValue(state.Encode())})
+		var split acceptedSplit
 		for index := uint64(1); index <= commandsPerSeed; index++ {
-			command := drawCommand(random, state, kinds)
+			command := drawCommand(random, state, kinds, split)
 			if index == 1 && versionKind != nil {
 				command = newVersion5Command()
 			}
@@ -194,6 +203,9 @@ func main() {
 			next.Effect, err = state.Apply(index, command)
 			if next.Reason = messagepb.GetRefusal(err).GetReason(); err == nil {
 				next.State = getValue(state.Encode())
+			}
+			if kind := command.ProtoReflect().WhichOneof(commandKinds.Get(0).ContainingOneof()); kind.Name() == "split_partition" && err == nil {
+				split = acceptedSplit{index, state.GetPartition("p").GetStoreId(), state.GetPartition("q").GetStoreId()}
 			}
 			writeValue(next)
 		}
