@@ -11,6 +11,8 @@ import (
 	"github.com/porchester-graph/bulkmover/move/grpcpeer"
 )
 
+const backupServicePrefix = peerServicePrefix + "Backup/"
+
 // NewTarget returns the target of a call from this node to address.
 func (c Config) NewTarget(address clusterpb.PeerAddress) clusterpb.Target {
 	return c.ActiveVersion.NewTarget(c.ClusterID, address)
@@ -20,7 +22,12 @@ func (c Config) NewTarget(address clusterpb.PeerAddress) clusterpb.Target {
 // nothing, but is refused if it names another cluster.
 func (c Config) checkCallTarget(ctx context.Context, method string) error {
 	if strings.HasPrefix(method, peerServicePrefix) {
-		return grpcpeer.CheckTarget(ctx, c.NewTarget(c.Address))
+		own := c.NewTarget(c.Address)
+		// The caller is a command, which is no member and applies no entry. That of cluster version 5 keeps working.
+		if strings.HasPrefix(method, backupServicePrefix) {
+			own.ProtocolVersion = min(own.ProtocolVersion, uint64(clusterpb.ClusterVersion5))
+		}
+		return grpcpeer.CheckTarget(ctx, own)
 	}
 	clusterIDs := metadata.ValueFromIncomingContext(ctx, bulkmoverpb.ClusterIDHeader)
 	clusterID := strings.Join(clusterIDs, ",")

@@ -18,6 +18,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
+	"github.com/porchester-graph/bulkmover/internal/testing/faultinject"
 	"github.com/porchester-graph/bulkmover/internal/testing/localcluster"
 	"github.com/porchester-graph/bulkmover/internal/testing/previousrelease"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
@@ -63,6 +64,14 @@ func openUpgradeFixture(t *testing.T, path string) *upgradeFixture {
 func (f *upgradeFixture) extractFiles(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	requireNoError(t, os.CopyFS(directory, f.files))
+	// From the fourth release on, a node would notice that its files are copies.
+	if f.BackupRecords != nil {
+		nodeDirectories, err := filepath.Glob(filepath.Join(directory, "node-*"))
+		requireNoError(t, err)
+		for _, nodeDirectory := range nodeDirectories {
+			requireNoError(t, faultinject.ConvertToDiskImage(nodeDirectory))
+		}
+	}
 	return directory
 }
 

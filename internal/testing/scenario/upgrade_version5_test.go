@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"maps"
-	"strings"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -86,11 +85,11 @@ func TestVersion5ClusterUpgradesUnderTrafficAndRestoresItsBackup(t *testing.T) {
 	c.checkReplicas(restored.partition, destinationGroup)
 	c.requireNoStorageError()
 
-	// The previous command line still reads and writes. Its backups are refused, because it knows no merge.
+	// The previous command line keeps working, also with a backup whose ranges have been merged since.
+	saved.mergeAtIndex(250)
 	runPrevious("put saved written-by previous")
-	c.requireOutput(previousBinary, "get saved written-by", "previous")
-	const refusalText = "this node has 6"
-	if _, err := c.runBinary(previousBinary, "backup create saved "+backups); !strings.Contains(fmt.Sprint(err), refusalText) {
-		t.Errorf("the previous release's backup gave %v; expected %q", err, refusalText)
-	}
+	saved.values["written-by"] = "previous"
+	runPrevious("backup create saved %s", backups)
+	runPrevious("backup restore %s later --partition saved --group %d", backups, sourceGroup)
+	(&recordSet{cluster: c, partition: "later", values: saved.values}).checkRecords(sourceGroup)
 }
