@@ -26,7 +26,9 @@ func (f *recordFormatFlags) addFlags(cmd *cobra.Command) *cobra.Command {
 
 // getLayout returns the layout of the file at path. defaultFormat is for an unknown extension, which is an error without one.
 func (f *recordFormatFlags) getLayout(path string, defaultFormat recordfile.Format) (_ recordfile.Layout, err error) {
-	layout := recordfile.Layout{IsFormatInferred: f.format == "", KeyColumn: f.keyColumn, ValueColumn: f.valueColumn}
+	layout := recordfile.Layout{
+		IsFormatInferred: f.format == "", HasGzipExtension: recordfile.HasGzipExtension(path), KeyColumn: f.keyColumn, ValueColumn: f.valueColumn,
+	}
 	if f.format != "" {
 		if layout.Format, err = recordfile.ParseFormat(f.format); err != nil {
 			return layout, usageError{err}

@@ -15,10 +15,12 @@ import (
 // quote inside an unquoted field only in a mode in which an unclosed quote silently joins rows.
 
 const (
-	delimiters     = ",\t;|"
-	maxHeaderBytes = 64 << 10
-	expectedHeader = `a header names the columns "key" or "key_base64", and "value" or "value_base64"`
-	columnHint     = "to use other columns, pass --key-column and --value-column"
+	delimiters = ",\t;|"
+	// Many programs write files with unquotedDelimiters without any quoting.
+	unquotedDelimiters = "\t|"
+	maxHeaderBytes     = 64 << 10
+	expectedHeader     = `a header names the columns "key" or "key_base64", and "value" or "value_base64"`
+	columnHint         = "to use other columns, pass --key-column and --value-column"
 )
 
 var errUnclosedQuote = errors.New("a field starts with a quote that is never closed; " + quotingRule)
@@ -31,6 +33,14 @@ type delimitedHeader struct {
 	key, value column
 	// columnCount is the number of fields of the header if other columns are ignored, and otherwise 0.
 	columnCount int
+	// names has the names that a further header in the file would have.
+	names [][]byte
+	// mayLackQuoting is true if the file's writer can have stored a field that starts with a quote as it is.
+	mayLackQuoting bool
+}
+
+func (h *delimitedHeader) getMinFieldCount() int {
+	return max(h.key.index+1, h.value.index+1, h.columnCount)
 }
 
 type column struct {
@@ -69,6 +79,10 @@ func parseHeader(line []byte, layout Layout) (*delimitedHeader, error) {
 		return nil, fmt.Errorf("found %.40q; %s", bytes.TrimSpace(line), expectedHeader)
 	}
 	header := &delimitedHeader{delimiter: line[delimiterIndex]}
+	header.mayLackQuoting = strings.IndexByte(unquotedDelimiters, header.delimiter) >= 0 && (layout.Format != CSV || layout.IsFormatInferred)
+	if !layout.HasNamedColumns() {
+		header.names = bytes.Fields([]byte("key value key_base64 value_base64"))
+	}
 	decoder, headerText := rowDecoder{header: header}, bytes.TrimSpace(line)
 	for index, isLast := 0, false; !isLast; index++ {
 		field, rest, isLastField, err := decoder.decodeField(line)
@@ -80,6 +94,9 @@ func parseHeader(line []byte, layout Layout) (*delimitedHeader, error) {
 		}
 		if line, isLast = rest, isLastField; layout.HasNamedColumns() {
 			header.columnCount++
+			if len(field) > 0 {
+				header.names = append(header.names, bytes.Clone(field))
+			}
 		}
 	}
 	switch {
@@ -167,7 +184,7 @@ type rowDecoder struct {
 // decodeRow returns the record at the start of data and the rest of data. The key is nil if every field is empty.
 func (d *rowDecoder) decodeRow(data []byte) (key, value, rest []byte, err error) {
 	d.decoded = d.decoded[:0]
-	fieldCount, hasOtherText := 0, false
+	text, fieldCount, hasOtherText := data, 0, false
 	for isLast := false; !isLast; fieldCount++ {
 		var field []byte
 		if field, data, isLast, err = d.decodeField(data); err != nil {
@@ -189,9 +206,12 @@ func (d *rowDecoder) decodeRow(data []byte) (key, value, rest []byte, err error)
 	if !hasOtherText && len(value) == 0 && (len(key) == 0 || fieldCount == 1 && len(bytes.TrimSpace(key)) == 0) {
 		return nil, nil, data, nil
 	}
-	if columnCount := max(d.header.key.index+1, d.header.value.index+1, d.header.columnCount); fieldCount < columnCount {
+	if columnCount := d.header.getMinFieldCount(); fieldCount < columnCount {
 		return nil, nil, nil, fmt.Errorf("the row ends after field %d, expected %d fields separated by %q",
 			fieldCount, columnCount, d.header.delimiter)
+	}
+	if err := d.header.checkRow(text[:len(text)-len(data)], key, value); err != nil {
+		return nil, nil, nil, err
 	}
 	if key, err = d.decodeColumn(&d.header.key, key); err != nil {
 		return nil, nil, nil, err

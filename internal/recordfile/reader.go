@@ -31,6 +31,8 @@ type Layout struct {
 	Format Format
 	// IsFormatInferred is set if Format follows only from the file's name. A file that starts with { or is blank is then JSON Lines.
 	IsFormatInferred bool
+	// HasGzipExtension is set if the file's name says that it is compressed. It cannot be empty then.
+	HasGzipExtension bool
 	// KeyColumn and ValueColumn replace the standard names of a CSV or TSV header. With either, other columns are ignored.
 	KeyColumn, ValueColumn string
 }
@@ -57,6 +59,9 @@ func ParseFormat(name string) (Format, error) {
 func GetPathFormat(path string) (Format, error) {
 	return ParseFormat(strings.TrimPrefix(filepath.Ext(strings.TrimSuffix(strings.ToLower(path), ".gz")), "."))
 }
+
+// HasGzipExtension reports whether path ends with ".gz".
+func HasGzipExtension(path string) bool { return strings.EqualFold(filepath.Ext(path), ".gz") }
 
 // ValidateRecord returns an error if key or value is outside its limits.
 func ValidateRecord(key, value []byte) error {
@@ -100,12 +105,17 @@ func (m *blockMeter) Read(output []byte) (int, error) {
 func NewReader(input io.Reader, layout Layout) (*Reader, error) {
 	buffered := bufio.NewReaderSize(input, 256<<10)
 	magic, err := buffered.Peek(len(gzipMagic))
-	if bytes.Equal(magic, gzipMagic) {
-		input, err = gzip.NewReader(buffered)
-		buffered = bufio.NewReader(input)
-	}
-	if err != nil && !errors.Is(err, io.EOF) {
+	switch {
+	case bytes.Equal(magic, gzipMagic):
+		decompressed, err := gzip.NewReader(buffered)
+		if err != nil {
+			return nil, newLineError(1, err)
+		}
+		buffered = bufio.NewReader(decompressed)
+	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
+	case len(magic) == 0 && layout.HasGzipExtension:
+		return nil, errors.New("the compressed file is truncated: it has 0 bytes")
 	}
 	text, err := newTextReader(buffered)
 	if err != nil {

@@ -207,6 +207,7 @@ func FuzzDelimitedRows(f *testing.F) {
 		reader.FieldsPerRecord = 2
 		records, csvError := reader.ReadAll()
 		if csvError != nil || strings.Contains(rows, "\r") || !utf8.ValidString(rows) || len(rows) > 1000 ||
+			err != nil && strings.Contains(err.Error(), joinedFilesHint) ||
 			slices.ContainsFunc(records, func(record []string) bool { return record[0] == "" }) {
 			return
 		}

@@ -1,0 +1,42 @@
+package recordfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// This file finds the rows of a CSV or TSV file that have two plausible meanings. Either guess could lose a record.
+
+const joinedFilesHint = "if files were concatenated, name each one separately"
+
+var errInnerByteOrderMark = errors.New("the row starts with a byte order mark; " + joinedFilesHint + "; to keep the mark, put the field in quotes")
+
+// checkRow returns an error if text, which decodes to key and value, can also be a header or several rows.
+func (h *delimitedHeader) checkRow(text, key, value []byte) error {
+	switch {
+	case bytes.HasPrefix(text, byteOrderMark):
+		return errInnerByteOrderMark
+	case h.isColumnName(key) && h.isColumnName(value) && !bytes.EqualFold(key, value):
+		return fmt.Errorf("the row %.40q repeats the header; %s; to store it as a record, use JSON Lines", bytes.TrimSpace(text), joinedFilesHint)
+	case !h.mayLackQuoting:
+		return nil
+	}
+	text = bytes.TrimSuffix(text, []byte{'\n'})
+	firstLine, _, isMultiline := bytes.Cut(text, []byte{'\n'})
+	if isMultiline && h.hasAllFields(firstLine) && h.hasAllFields(text[bytes.LastIndexByte(text, '\n')+1:]) {
+		return fmt.Errorf("a field starts with a quote that joins %d lines, which also look like separate rows; "+
+			"if they are one row, pass --format csv; %s", bytes.Count(text, []byte{'\n'})+1, quotingRule)
+	}
+	return nil
+}
+
+func (h *delimitedHeader) isColumnName(field []byte) bool {
+	return slices.ContainsFunc(h.names, func(name []byte) bool { return len(name) == len(field) && bytes.EqualFold(name, field) })
+}
+
+// hasAllFields reports whether line would be a complete row if quotes had no meaning.
+func (h *delimitedHeader) hasAllFields(line []byte) bool {
+	return bytes.Count(line, []byte{h.delimiter})+1 >= h.getMinFieldCount()
+}
