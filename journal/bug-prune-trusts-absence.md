@@ -1,0 +1,22 @@
+# Prune deleted the files of kept backups, and restore took an older one
+
+**Found by** a model-run tester, with four triggers: one 404 from a proxy during `prune`, the same during `restore`, a `prune` whose `stat`
+calls were slow beside other commands, and a location whose clock was 31 days behind.
+
+**Cause.** A manifest that was not found counted as deleted, and a file that no manifest listed counted as garbage. A directory's
+listing dropped each entry that had vanished before its `stat`, and so could show neither a manifest nor its successor. Ages were the
+local time minus the location's timestamps.
+
+**Fix.** [The audit](audit-backup-absence.md) has each decision. In short, an object is absent only if two reads and a listing agree, a file
+is deleted at once only if a manifest that was read shows it to be obsolete, and any other is recorded and deleted 7 days later.
+
+| Option | Why not |
+| --- | --- |
+| A minimum age by modification time | `rsync -a` preserves it, and copies `files/` before `manifests/`. |
+| Delete an expired checkpoint's files at once, by the location's clock | One step of that clock expires the checkpoint of a running backup. |
+| Refuse a location whose clock differs | It does not cover a step either, and stops backups for no reason. |
+
+**Cost.** The files of an expired checkpoint, or of a killed `prune`, stay 7 days longer. Each command lists the manifests twice.
+
+**Tests.** `TestReportedBackupsSurviveFaultyLocation`, the tests in `prune_absence_test.go`, `TestListingHasSuccessorOfVanishedEntry`,
+`TestListingDoesNotOmitEntryAfterFalseNotExist`. `TestPruneDeletesOnlyWhatHasExpired` now expects the delay, and both of its sides.
