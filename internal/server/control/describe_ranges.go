@@ -24,8 +24,8 @@ const verifiedRangeConcurrency = 4
 func (s *session) describeRanges(ctx context.Context, partition string) (*bulkmoverpb.Partition, error) {
 	retryContext, cancel := s.newCallContext(ctx, callTimeout)
 	defer cancel()
-	var previous []*bulkmoverpb.Partition
-	for {
+	var reads rangeReads
+	for changeCount := 0; ; {
 		entries, err := s.getRanges(partition)
 		if err != nil {
 			return nil, err
@@ -44,18 +44,15 @@ func (s *session) describeRanges(ctx context.Context, partition string) (*bulkmo
 		} else if err != nil {
 			return nil, s.convertMergedRangeError(err, partition, entries)
 		}
-		// Provisional digests have an exact sum, unless a group has corrected one between two of the reads.
-		isStable := !slices.ContainsFunc(ranges, (*bulkmoverpb.Partition).GetIsDigestProvisional) ||
-			slices.EqualFunc(previous, ranges, func(a, b *bulkmoverpb.Partition) bool {
-				return a.Epoch == b.Epoch && a.IsDigestProvisional == b.IsDigestProvisional
-			})
-		if isStable && coversAllKeys(ranges) {
-			return sumRanges(partition, ranges), nil
+		exact, hasChanged := reads.addRead(ranges)
+		if exact != nil {
+			return sumRanges(partition, exact), nil
+		} else if !hasChanged {
+			continue
 		}
-		if previous != nil && notify.Sleep(retryContext, retryInterval/4) != nil {
+		if changeCount++; changeCount > 1 && notify.Sleep(retryContext, retryInterval/4) != nil {
 			return nil, bulkmoverpb.NewUnavailable("the groups report other ranges of partition %q than the directory has", partition)
 		}
-		previous = ranges
 	}
 }
 
@@ -130,6 +127,8 @@ func sumRanges(partition string, ranges []*bulkmoverpb.Partition) *bulkmoverpb.P
 			sum.AtomicPrefix = nil
 		}
 	}
+	// A group omits a provisional digest whose error no other range cancels.
+	sum.IsDigestProvisional = slices.ContainsFunc(ranges, func(part *bulkmoverpb.Partition) bool { return part.IsDigestProvisional && part.Digest == "" })
 	return sum
 }
 

@@ -47,6 +47,9 @@ func (s peerServer) DescribePartitions(
 		})
 		if err == nil {
 			described.Epoch, described.AtomicPrefix = owned.Epoch, owned.AtomicPrefix
+			if described.IsDigestProvisional && !s.hasDigestCounterpart(owned.StoreID) {
+				described.ClearProvisionalDigest()
+			}
 			response.Partitions = append(response.Partitions, described)
 		}
 		return err
@@ -67,6 +70,16 @@ func (s peerServer) DescribePartitions(
 		}
 	}
 	return response, nil
+}
+
+// hasDigestCounterpart returns false if the store's summary is provisional, and the group has removed a store whose error
+// cancelled that of this one, as a forced recovery can.
+func (n *node) hasDigestCounterpart(storeID uint64) (hasCounterpart bool) {
+	n.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		splits := current.GetStore(storeID).GetSplits()
+		hasCounterpart = splits.GetProvisionalIndex() == 0 || splits.DigestGroupId != 0
+	})
+	return hasCounterpart
 }
 
 // sumLogicalBytes omits the partitions whose local copy is under repair.
