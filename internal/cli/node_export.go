@@ -17,6 +17,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/salvage"
+	"github.com/porchester-graph/bulkmover/move/digest"
 )
 
 func newNodeExportCommand() *cobra.Command {
@@ -115,6 +116,8 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 	}
 	output := &exportOutput{output: in.stdout}
 	var state *clusterpb.StoreState
+	// The store's own summary is an estimate after a split.
+	exported, hasher := &clusterpb.Summary{}, digest.Hasher{}
 	err := directory.ReadPartition(in.ctx, partitions[index], func(view *partition.View) error {
 		if state = view.GetState(); state.IsDisputed || state.HasWrongRecords {
 			fmt.Fprintln(in.stderr, "The node had found that this copy differs from its digest or from another replica.")
@@ -129,6 +132,7 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 			ctx, cancel := context.WithCancel(in.ctx)
 			defer cancel()
 			scanErr = view.ScanReadable(ctx, func(key, value []byte) {
+				hasher.HashRecord(key, value).AddTo(exported)
 				if !yield(&bulkmoverpb.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)}, nil) {
 					cancel()
 				}
@@ -142,7 +146,7 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 	// The summary follows the end of the last record, because a terminal shows both streams.
 	if err = output.finishExport(err); err == nil {
 		fmt.Fprintf(in.stderr, "Exported %s at applied index %d, with digest %s.\n",
-			formatRecordCount(state.Summary.KeyCount), state.AppliedIndex, state.Summary.FormatDigest())
+			formatRecordCount(exported.KeyCount), state.AppliedIndex, exported.FormatDigest())
 	}
 	return err
 }

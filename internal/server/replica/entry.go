@@ -87,11 +87,7 @@ func ReadLogCommand(log *raftlog.Log, index uint64) (*clusterpb.Command, error) 
 	if err != nil {
 		return nil, err
 	}
-	header, command, _, err := decodeRaftEntry(entries[0])
-	if header.term != entries[0].GetTerm() {
-		command = nil
-	}
-	return command, err
+	return decodeAppliedCommand(entries[0])
 }
 
 // ReadCommand returns the store command at a committed index.

@@ -69,11 +69,11 @@ func (r *Replica) adoptForcedRecovery() (err error) {
 
 // readCommittedMembers returns the membership at the log's commit index, which the catalog need not have reached.
 func (r *Replica) readCommittedMembers() (members []*clusterpb.Member, index uint64, err error) {
-	replayed, index, err := r.replayCommittedEntries()
-	if err != nil || index == 0 {
+	replay, err := r.replayThroughCommitIndex()
+	if err != nil || replay == nil {
 		return nil, 0, err
 	}
-	return replayed.GetMembers(), index, nil
+	return replay.Catalog.GetMembers(), replay.Index, nil
 }
 
 // isInForcedRecovery reports whether current can still own partitions at stale epochs. The control group has no epochs.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
 // logSummary is what a fenced replica tells the control group about its log. See GetGroupProgressRequest.
@@ -24,12 +23,12 @@ func (r *Replica) summarizeLog(previous logSummary) logSummary {
 	if r.logDamage != nil || lastIndex == previous.end.GetIndex() && lastTerm == previous.end.GetTerm() {
 		return previous
 	}
-	replayed, index, err := r.replayCommittedEntries()
-	if err != nil || index == 0 {
+	replay, err := r.replayThroughCommitIndex()
+	if err != nil || replay == nil {
 		return logSummary{}
 	}
-	committedMembers := replayed.GetMembers()
-	if _, err := r.replayEntries(replayed, index, lastIndex); err != nil {
+	replayed, committedMembers := replay.Catalog, replay.Catalog.GetMembers()
+	if replay.ApplyThrough(lastIndex, nil) != nil {
 		return logSummary{}
 	}
 	var nodeIDs []uint64
@@ -44,39 +43,15 @@ func (r *Replica) summarizeLog(previous logSummary) logSummary {
 	}
 }
 
-// replayCommittedEntries returns the catalog at the log's commit index. index is 0 if the log has no snapshot.
-func (r *Replica) replayCommittedEntries() (replayed *catalog.Catalog, index uint64, err error) {
-	snapshot, err := r.log.Snapshot()
-	if index = snapshot.GetMetadata().GetIndex(); err != nil || index == 0 {
-		return nil, 0, err
-	}
-	if replayed, err = catalog.Decode(snapshot.GetData()); err != nil {
-		return nil, 0, err
+// replayThroughCommitIndex returns nil if the log has no snapshot.
+func (r *Replica) replayThroughCommitIndex() (*LogReplay, error) {
+	replay, err := NewLogReplay(r.log)
+	if err != nil || replay == nil {
+		return nil, err
 	}
 	hardState, _, err := r.log.InitialState()
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	index, err = r.replayEntries(replayed, index, hardState.GetCommit())
-	return replayed, index, err
-}
-
-// replayEntries applies the entries in (index, lastIndex] to replayed, and returns its new index.
-func (r *Replica) replayEntries(replayed *catalog.Catalog, index, lastIndex uint64) (uint64, error) {
-	for index < lastIndex {
-		entries, err := r.log.Entries(index+1, lastIndex+1, maxCommittedBytes)
-		if err != nil {
-			return 0, err
-		}
-		for _, entry := range entries {
-			header, command, _, err := decodeRaftEntry(entry)
-			if err != nil {
-				return 0, err
-			}
-			if index++; header.term == entry.GetTerm() {
-				_, _ = replayed.Apply(index, command) // A refused command changes nothing.
-			}
-		}
-	}
-	return index, nil
+	return replay, replay.ApplyThrough(hardState.GetCommit(), nil)
 }

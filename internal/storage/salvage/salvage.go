@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,23 +45,15 @@ type Directory struct {
 	lock                     io.Closer
 	log                      *raftlog.Log
 	catalog                  *catalog.Catalog
-	// By store ID, requiredIndexes has the last command that the log no longer holds, and commands those that it holds.
-	// For a store that the log splits off, they begin with those of its parent.
-	requiredIndexes map[uint64]uint64
-	commands        map[uint64][]storeCommand
-	// mergeSources has the source of each merge in the log, by index. Its commands are complete.
-	mergeSources map[uint64]Partition
+	histories                storeHistories
 }
-
-// storeCommand is the log entry at index, for the store with storeID.
-type storeCommand struct{ index, storeID uint64 }
 
 // Open locks the data directory at path. Its copies go into temporaryParent; "" selects the system's default.
 func Open(path, temporaryParent string) (_ *Directory, err error) {
 	if _, err := os.Stat(filepath.Join(path, "node.json")); err != nil {
 		return nil, fmt.Errorf("%s is not a node's data directory: %w", path, err)
 	}
-	d := &Directory{path: path, commands: map[uint64][]storeCommand{}, mergeSources: map[uint64]Partition{}}
+	d := &Directory{path: path}
 	if d.lock, err = vfs.Default.Lock(filepath.Join(path, "LOCK")); err != nil {
 		return nil, fmt.Errorf("cannot lock data directory %s; its node is running or it is not writable: %w",
 			path, err)
@@ -109,48 +102,21 @@ func (d *Directory) replayLog() error {
 	if err != nil {
 		return err
 	}
-	snapshot, snapshotErr := d.log.Snapshot()
+	replay, replayErr := replica.NewLogReplay(d.log)
 	hardState, _, stateErr := d.log.InitialState()
 	d.LastIndex, err = d.log.LastIndex()
-	if err := errors.Join(snapshotErr, stateErr, err); err != nil {
+	if err := errors.Join(replayErr, stateErr, err); err != nil {
 		return err
 	}
-	d.CommitIndex = hardState.GetCommit()
-	if snapshot.GetMetadata().GetIndex() == 0 {
+	if replay == nil {
 		return fmt.Errorf("the log in %s is empty; the node has not joined its group", d.path)
 	}
-	if d.catalog, err = catalog.Decode(snapshot.GetData()); err != nil {
+	d.CommitIndex, d.catalog = hardState.GetCommit(), replay.Catalog
+	if d.histories, err = readStoreHistories(replay, d.LastIndex); err != nil {
 		return err
-	}
-	d.requiredIndexes = d.catalog.GetLastIndexes()
-	for index := snapshot.GetMetadata().GetIndex() + 1; index <= d.LastIndex; index++ {
-		command, err := replica.ReadLogCommand(d.log, index)
-		if err != nil {
-			return err
-		}
-		if command == nil {
-			continue
-		}
-		// The catalog's error is the rejection of a command, which then has no effect.
-		if effect, err := d.catalog.Apply(index, command); err == nil && effect.IsStoreCommand {
-			d.recordCommand(index, command, effect)
-		}
 	}
 	d.LastTerm, err = d.log.Term(d.LastIndex)
 	return err
-}
-
-func (d *Directory) recordCommand(index uint64, command *clusterpb.Command, effect catalog.Effect) {
-	if merge := command.GetMergePartitions(); merge != nil {
-		d.mergeSources[index] = Partition{Name: merge.UpperPartition, storeID: d.catalog.FindMergeSource(index)}
-	}
-	if id := effect.SecondStoreID; id != 0 {
-		if command.GetSplitPartition() != nil {
-			d.requiredIndexes[id], d.commands[id] = d.requiredIndexes[effect.StoreID], slices.Clone(d.commands[effect.StoreID])
-		}
-		d.commands[id] = append(d.commands[id], storeCommand{index, id})
-	}
-	d.commands[effect.StoreID] = append(d.commands[effect.StoreID], storeCommand{index, effect.StoreID})
 }
 
 // Partition is a copy of a partition that the group owns, may own, or has kept after a move.
@@ -213,21 +179,27 @@ func (d *Directory) ListPartitions() []Partition {
 }
 
 // ReadPartition calls read with the partition as of LastIndex. It fails if the node's copy is incomplete.
-// If damage keeps a command from applying, it calls read with the state before that command, and then fails.
+// If damage keeps a command from applying, it calls read with the state before that command, and then fails. It does the
+// same with a copy from another history.
 // It may be called once for each partition.
 func (d *Directory) ReadPartition(ctx context.Context, selected Partition, read func(*partition.View) error) error {
 	engine := newEngine()
 	defer engine.Close()
-	store, err := d.openStore(engine, selected)
+	var store *partition.Store
+	var err, replayErr error
+	if history := d.histories.getHistory(selected.storeID); selected.IsSuperseded {
+		store, err = d.openCopy(engine, selected.getRelativePath())
+	} else if store, err = d.openStore(engine, history); err == nil {
+		replayErr = d.replayStore(ctx, history, store)
+	}
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	replayErr := d.replayStore(ctx, selected, store)
 	if replayErr != nil {
 		replayErr = fmt.Errorf("cannot bring this node's copy of partition %q to log index %d: %w",
 			selected.Name, d.LastIndex, replayErr)
-		if !errors.Is(replayErr, partition.ErrRangeDamaged) {
+		if !errors.Is(replayErr, partition.ErrRangeDamaged) && !errors.Is(replayErr, errForeignStore) {
 			return replayErr
 		}
 	}
@@ -246,17 +218,17 @@ func newEngine() *partition.Engine {
 	return partition.NewEngine(partition.EngineConfig{Logger: slog.New(slog.DiscardHandler)})
 }
 
-// applyMerge gives target the records of the source of the merge at index.
-func (d *Directory) applyMerge(ctx context.Context, target *partition.Store, index uint64) error {
+// applyMerge gives target the records of the source of merge.
+func (d *Directory) applyMerge(ctx context.Context, target *partition.Store, merge storeCommand, sourceName string) error {
 	engine := newEngine()
 	defer engine.Close()
-	source, err := d.openStore(engine, d.mergeSources[index])
+	source, err := d.openStore(engine, merge.mergeSource)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	if err := d.replayStore(ctx, d.mergeSources[index], source); err != nil {
-		return fmt.Errorf("the merged range %q: %w", d.mergeSources[index].Name, err)
+	if err := d.replayStore(ctx, merge.mergeSource, source); err != nil {
+		return fmt.Errorf("the merged range %q: %w", sourceName, err)
 	}
 	prepared := source.NewPreparation(clusterpb.Preparation_PREPARATION_MERGE)
 	defer prepared.Close()
@@ -264,21 +236,16 @@ func (d *Directory) applyMerge(ctx context.Context, target *partition.Store, ind
 		return err
 	}
 	return target.Merge(prepared, func(state, sourceState *clusterpb.StoreState) error {
-		return storemachine.ApplyMerge(state, index, sourceState)
+		return storemachine.ApplyMerge(state, merge.index, sourceState)
 	})
 }
 
-func (d *Directory) replayStore(ctx context.Context, selected Partition, store *partition.Store) error {
-	if selected.IsSuperseded {
-		return nil
-	}
-	storeID := selected.storeID
-	if state := store.GetState(); state.Repair != nil || state.AppliedIndex < d.requiredIndexes[storeID] {
-		return fmt.Errorf("it is under repair or needs one; it has applied index %d and the log continues from %d",
-			state.AppliedIndex, d.requiredIndexes[storeID])
+func (d *Directory) replayStore(ctx context.Context, history *storeHistory, store *partition.Store) error {
+	if err := history.checkState(store.GetState(), d.catalog, d.LastIndex); err != nil {
+		return err
 	}
 	areas := map[uint64]*staging.Area{}
-	for _, logged := range d.commands[storeID] {
+	for _, logged := range history.commands {
 		if logged.index <= store.GetState().AppliedIndex {
 			continue
 		}
@@ -298,8 +265,8 @@ func (d *Directory) applyCommand(ctx context.Context, store *partition.Store, lo
 	if command.GetSplitPartition() != nil || command.GetAdjustDigest() != nil {
 		return store.ApplySplitCommand(logged.storeID, logged.index, command)
 	}
-	if command.GetMergePartitions() != nil {
-		return d.applyMerge(ctx, store, logged.index)
+	if merge := command.GetMergePartitions(); merge != nil {
+		return d.applyMerge(ctx, store, logged, merge.UpperPartition)
 	}
 	if command.GetIngest() != nil && areas[logged.storeID] == nil {
 		stagedDirectory, err := d.copySubdirectory("staging", strconv.FormatUint(logged.storeID, 10))
@@ -314,35 +281,44 @@ func (d *Directory) applyCommand(ctx context.Context, store *partition.Store, lo
 		func(file *clusterpb.File) string { return areas[logged.storeID].GetPath(logged.storeID, file) })
 }
 
-// openStore opens a copy of the store of selected. If this node has not applied the split that made that store, it opens a
-// copy of a clone or of an ancestor that still has its keys.
-func (d *Directory) openStore(engine *partition.Engine, selected Partition) (*partition.Store, error) {
-	openCopy := func(relativePath string) (*partition.Store, error) {
-		copied, err := d.copySubdirectory(relativePath)
+func (d *Directory) openCopy(engine *partition.Engine, relativePath string) (*partition.Store, error) {
+	copied, err := d.copySubdirectory(relativePath)
+	if err != nil {
+		return nil, err
+	}
+	return engine.Open(copied)
+}
+
+// openStore opens a copy of the store of history. If this node has not applied the split that made that store, it opens a
+// copy of a clone or of an ancestor that still has its keys. If there is none, the store is empty.
+func (d *Directory) openStore(engine *partition.Engine, history *storeHistory) (*partition.Store, error) {
+	type candidate struct {
+		relativePath string
+		// The candidate must have an applied index above afterIndex, and precede the split at splitIndex.
+		afterIndex, splitIndex uint64
+	}
+	childPath := Partition{storeID: history.storeID}.getRelativePath()
+	candidates := []candidate{{childPath, history.reusedAfterIndex, math.MaxUint64}}
+	for _, ancestor := range history.ancestors {
+		ancestorPath := Partition{storeID: ancestor.StoreId}.getRelativePath()
+		candidates = append(candidates, candidate{childPath + partition.CloneSuffix, 0, ancestor.SplitIndex}, candidate{ancestorPath, 0, ancestor.SplitIndex})
+		childPath = ancestorPath
+	}
+	for _, next := range candidates {
+		store, err := d.openCopy(engine, next.relativePath)
 		if err != nil {
 			return nil, err
 		}
-		return engine.Open(copied)
-	}
-	own, err := openCopy(selected.getRelativePath())
-	ancestors := d.catalog.GetStore(selected.storeID).GetSplits().GetAncestors()
-	if err != nil || selected.IsSuperseded || len(ancestors) == 0 || own.GetState().AppliedIndex > 0 {
-		return own, err
-	}
-	childID := selected.storeID
-	for _, ancestor := range ancestors {
-		for _, path := range []string{
-			Partition{storeID: childID}.getRelativePath() + partition.CloneSuffix, Partition{storeID: ancestor.StoreId}.getRelativePath(),
-		} {
-			store, err := openCopy(path)
-			if err != nil {
-				return nil, err
-			}
-			if state := store.GetState(); state.AppliedIndex > 0 && state.SplitIndex < ancestor.SplitIndex {
-				return store, nil
-			}
+		if state := store.GetState(); state.AppliedIndex > next.afterIndex && state.SplitIndex < next.splitIndex {
+			return store, nil
 		}
-		childID = ancestor.StoreId
+		if err := store.Close(); err != nil {
+			return nil, err
+		}
 	}
-	return own, nil
+	emptyParent, err := os.MkdirTemp(d.temporaryDirectory, "")
+	if err != nil {
+		return nil, err
+	}
+	return engine.Open(filepath.Join(emptyParent, candidates[0].relativePath))
 }
