@@ -45,7 +45,7 @@ type rangeCopy struct {
 	// onAccept is called for each chunk or change batch that has become part of the backup, after state has changed.
 	onAccept func(*transfer.Item)
 
-	// hasLostChanges is true once no replica lists the changes after the checkpoint.
+	// hasLostChanges is true once areChangesLost holds.
 	hasLostChanges bool
 	// isOwnerInDoubt is true while a replica reports that source no longer serves the range.
 	isOwnerInDoubt bool
@@ -107,7 +107,7 @@ func (c *rangeCopy) step(maxChunkCount int, maxChunkBytes uint64) (isDone bool) 
 		interval = finalChangesInterval
 	}
 	c.session.Step(position, exporters, []clusterpb.PeerAddress{receiverAddress})
-	if c.hasLostChanges = len(exporters) > 0 && c.session.AreAllBelowFloor(exporters); c.hasLostChanges {
+	if c.hasLostChanges = c.areChangesLost(exporters); c.hasLostChanges {
 		return true
 	}
 	isDue := c.session.HasChangeBacklog() || len(c.session.ListChanges()) == 0 && c.calls.Now.Sub(c.lastChangesAt) >= interval
@@ -117,6 +117,18 @@ func (c *rangeCopy) step(maxChunkCount int, maxChunkBytes uint64) (isDone bool) 
 	for c.hasRoom() && c.session.CountChunks() < maxChunkCount && c.session.StartChunk(keyrange.Set{c.bounds}, maxChunkBytes) != nil {
 	}
 	return false
+}
+
+// areChangesLost reports whether all of exporters, or a majority of the members, no longer list the changes after the
+// checkpoint. A replica that lags does not answer, and will trim those changes when it catches up.
+func (c *rangeCopy) areChangesLost(exporters []clusterpb.PeerAddress) bool {
+	belowFloorCount := 0
+	for index := range exporters {
+		if c.session.AreAllBelowFloor(exporters[index : index+1]) {
+			belowFloorCount++
+		}
+	}
+	return belowFloorCount > 0 && belowFloorCount >= min(len(exporters), len(c.members)/2+1)
 }
 
 // readReports returns the replicas that can export, the leader last. It updates members and isOwnerInDoubt.
