@@ -116,6 +116,9 @@ func (r *Run) Begin(ctx context.Context, isFull bool, onNotice func(string)) (*B
 		if slices.ContainsFunc(base.entries, func(entry Entry) bool { return !containsEntry(current, entry) }) {
 			continue
 		}
+		if isFull && len(base.Ranges) > 0 {
+			r.fullStart = &fullBackupStart{entries: current, listedAt: time.Now()}
+		}
 		sizes, err := listFileSizes(ctx, r.target, r.header.Partition)
 		base.Ranges = slices.DeleteFunc(base.Ranges, func(backedUp *clusterpb.BackupRange) bool {
 			if err != nil {

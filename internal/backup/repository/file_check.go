@@ -13,6 +13,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/backup/location"
+	"github.com/porchester-graph/bulkmover/move"
 )
 
 // maxCheckedFileCount is the number of files that a fileChecker reads at once. It holds one block of each.
@@ -72,6 +73,19 @@ func readCheckedFile(ctx context.Context, source location.Location, partition st
 		return newDamageError("file %s does not match its checksum", name)
 	}
 	return err
+}
+
+// readFileIntoBuffer is readCheckedFile into a buffer, which the caller must release. That is nil after an error.
+func readFileIntoBuffer(ctx context.Context, source location.Location, partition string, file *clusterpb.BackupFile) (content *move.Buffer, _ error) {
+	if err := readCheckedFile(ctx, source, partition, file, func() fileSink {
+		content.Release()
+		content = &move.Buffer{}
+		return content
+	}); err != nil {
+		content.Release()
+		return nil, err
+	}
+	return content, nil
 }
 
 func checkFileSize(name string, sizeBytes int64, file *clusterpb.File) error {

@@ -114,19 +114,12 @@ func (r *Reader) Close() error {
 }
 
 // readFile returns content that matches the file's checksum, or nil if there is no file.
-func (r *Reader) readFile(ctx context.Context, file *clusterpb.BackupFile) (content *move.Buffer, _ error) {
+func (r *Reader) readFile(ctx context.Context, file *clusterpb.BackupFile) (*move.Buffer, error) {
 	if file.File == nil {
 		return nil, nil
 	}
-	if err := readCheckedFile(ctx, r.source, r.manifest.Partition, file, func() fileSink {
-		content.Release()
-		content = &move.Buffer{}
-		return content
-	}); err != nil {
-		content.Release()
-		return nil, classifyDamage(ctx, r.source, r.manifest, err)
-	}
-	return content, nil
+	content, err := readFileIntoBuffer(ctx, r.source, r.manifest.Partition, file)
+	return content, classifyDamage(ctx, r.source, r.manifest, err)
 }
 
 // listPartsFrom returns the parts from the one that has key.

@@ -28,6 +28,8 @@ type Run struct {
 	// hasCheckpoint is true once the run has stored one. savedAt is when it last began to.
 	hasCheckpoint bool
 	savedAt       time.Time
+	// fullStart is nil unless the run is a full backup that has resumed a checkpoint.
+	fullStart *fullBackupStart
 }
 
 // NewRun returns a run that has written nothing. It must call SaveCheckpoint before its first PutFile, and then at least
@@ -113,7 +115,11 @@ func (r *Run) renewProtection(startedAt time.Time) error {
 // Finish makes the backup visible. ranges must be complete, and cover every key. It fails unless the files of earlier runs
 // are intact.
 func (r *Run) Finish(ctx context.Context, atomicPrefix *messagepb.AtomicPrefix, ranges []*clusterpb.BackupRange) (*Manifest, error) {
-	if err := r.checker.checkRanges(ctx, ranges...); err != nil {
+	err := r.checker.checkRanges(ctx, ranges...)
+	if err == nil && r.fullStart != nil {
+		ranges, err = r.rewriteSharedFiles(ctx, ranges)
+	}
+	if err != nil {
 		return nil, err
 	}
 	sizes, err := listFileSizes(ctx, r.target, r.header.Partition)
