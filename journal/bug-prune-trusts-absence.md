@@ -13,7 +13,7 @@ is deleted at once only if a manifest that was read shows it to be obsolete, and
 | Option | Why not |
 | --- | --- |
 | A minimum age by modification time | `rsync -a` preserves it, and copies `files/` before `manifests/`. |
-| Delete an expired checkpoint's files at once, by the location's clock | One step of that clock expires the checkpoint of a running backup. |
+| Expire a checkpoint by the location's clock alone | One step of that clock expires that of a running backup. The first fix only delayed the deletion of the run's own files, and so still lost those of its base. Both clocks must agree now. |
 | Refuse a location whose clock differs | It does not cover a step either, and stops backups for no reason. |
 
 **Cost.** The files of an expired checkpoint, or of a killed `prune`, stay 7 days longer. Each command lists the manifests twice.

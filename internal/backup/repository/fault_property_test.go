@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -114,7 +115,7 @@ func (s *faultSimulation) listFileNames(manifest *Manifest) (names []string) {
 	for _, file := range manifest.Ranges[0].Files {
 		names = append(names, formatFileName(testPartition, file))
 	}
-	return names
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 func (s *faultSimulation) isDamaged(manifest *Manifest) bool {
@@ -189,25 +190,11 @@ func TestReportedBackupsSurviveFaultyLocation(t *testing.T) {
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := &faultSimulation{
-				t: t, random: rand.New(rand.NewPCG(seed, 0)), memory: newMemoryLocation(), chunk: chunk, content: content,
+				random: rand.New(rand.NewPCG(seed, 0)), memory: newMemoryLocation(), chunk: chunk, content: content,
 				damaged: map[string]bool{}, faultCounts: faultCounts,
 			}
-			s.memory.clockOffset = time.Duration(s.random.IntN(3)-1) * 2 * resumableLifetime
-			for range 25 {
-				if s.random.IntN(6) == 0 {
-					s.damageFile()
-				}
-				s.memory.clockOffset += time.Duration(s.random.IntN(48)) * time.Hour
-				s.runCommand(true)
-			}
-			if intact := s.listIntactBackups(); len(intact) > 0 && seed%10 == 0 {
-				records, err := readRecords(t, s.memory, intact[len(intact)-1], "")
-				if requireNoError(t, err); !maps.Equal(records, newRecords(3)) {
-					t.Errorf("the newest intact backup has the records %v", records)
-				}
-			}
+			synctest.Test(t, s.runCommands)
 			reportedCount += len(s.reported)
-			s.requireGarbageIsFreed()
 		})
 	}
 	if t.Logf("%d backups beside the faults %v", reportedCount, faultCounts); len(faultCounts) != 6 || reportedCount < 1000 {
@@ -215,12 +202,31 @@ func TestReportedBackupsSurviveFaultyLocation(t *testing.T) {
 	}
 }
 
+// runCommands needs the simulated clock of synctest.
+func (s *faultSimulation) runCommands(t *testing.T) {
+	s.t, s.memory.clockOffset = t, time.Duration(s.random.IntN(3)-1)*2*resumableLifetime
+	for range 25 {
+		if s.random.IntN(6) == 0 {
+			s.damageFile()
+		}
+		time.Sleep(time.Duration(s.random.IntN(48)) * time.Hour)
+		s.runCommand(true)
+	}
+	if intact := s.listIntactBackups(); len(intact) > 0 && s.random.IntN(10) == 0 {
+		records, err := readRecords(t, s.memory, intact[len(intact)-1], "")
+		if requireNoError(t, err); !maps.Equal(records, newRecords(3)) {
+			t.Errorf("the newest intact backup has the records %v", records)
+		}
+	}
+	s.requireGarbageIsFreed()
+}
+
 // requireGarbageIsFreed requires that only one backup remains once the faults have ended.
 func (s *faultSimulation) requireGarbageIsFreed() {
 	manifest, err := s.createBackup(s.memory, true, true)
 	requireNoError(s.t, err)
 	for range 3 {
-		s.memory.clockOffset += 2 * resumableLifetime
+		time.Sleep(2 * resumableLifetime)
 		_, err := Prune(s.t.Context(), s.memory, testPartition, PruneOptions{KeptCount: 1})
 		requireNoError(s.t, err)
 	}

@@ -176,7 +176,7 @@ func (p *pruner) selectExpired(ctx context.Context) (expired []Entry, _ error) {
 		clusterID, isExpired := manifest.GetClusterId(), false
 		switch {
 		case !entry.isFinished():
-			isExpired, err = p.isCheckpointExpired(ctx, entry, entry.ID <= newestIDs[clusterID], err)
+			isExpired, err = p.isCheckpointExpired(ctx, entry, manifest, entry.ID <= newestIDs[clusterID], err)
 		case err != nil:
 		case intactCounts[clusterID] >= keptCount:
 			isExpired, err = p.isBackupExpired(ctx, entry, manifest)
@@ -214,10 +214,20 @@ func (p *pruner) releaseBackup(entry Entry, manifest *Manifest) {
 	p.result.Deleted = append(p.result.Deleted, manifest)
 }
 
-// isCheckpointExpired returns readError unless the checkpoint is too old to be resumed. An expired checkpoint releases no
-// file, because a step of the location's clock can make that of a running backup look old.
-func (p *pruner) isCheckpointExpired(ctx context.Context, entry Entry, hasLaterBackup bool, readError error) (bool, error) {
+// getManifestAge returns the lower of the age of entry by the location's clock, and that of its run by the clocks of the
+// processes. One wrong clock therefore expires nothing. manifest is nil if it is unreadable.
+func (p *pruner) getManifestAge(ctx context.Context, entry Entry, manifest *Manifest) (time.Duration, error) {
 	age, err := p.getAge(ctx, entry.Object)
+	return min(age, time.Since(time.UnixMilli(manifest.GetStartedUnixMs()))), err
+}
+
+// isCheckpointExpired returns readError unless the checkpoint is too old to be resumed. An expired checkpoint releases no
+// file, because only clocks show that its run has ended.
+func (p *pruner) isCheckpointExpired(ctx context.Context, entry Entry, manifest *Manifest, hasLaterBackup bool, readError error) (bool, error) {
+	if readError != nil && !errors.Is(readError, ErrDamaged) {
+		return false, readError
+	}
+	age, err := p.getManifestAge(ctx, entry, manifest)
 	if err != nil || age > resumableLifetime {
 		return err == nil, err
 	}
@@ -228,8 +238,8 @@ func (p *pruner) isBackupExpired(ctx context.Context, entry Entry, manifest *Man
 	if p.options.KeptAge == 0 {
 		return true, nil
 	}
-	age, err := p.getAge(ctx, entry.Object)
-	return min(age, time.Since(time.UnixMilli(manifest.StartedUnixMs))) >= p.options.KeptAge, err
+	age, err := p.getManifestAge(ctx, entry, manifest)
+	return age >= p.options.KeptAge, err
 }
 
 // protectEntries protects the files of entries, except for those of ignored.

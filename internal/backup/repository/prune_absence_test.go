@@ -109,7 +109,9 @@ func TestPruneKeepsRunningBackupWithAnyLocationClock(t *testing.T) {
 		pruneCount := 0
 		manifest := mustAddBackup(t, hookedLocation{target, func(operation, name string) (_ func(location.Object) bool, err error) {
 			if operation == putOperation && strings.HasPrefix(name, finishedDirectory) {
+				// The running backup's base expires too.
 				target.clockOffset += clockStep
+				mustAddBackup(t, target, true)
 				_, err = Prune(t.Context(), target, testPartition, PruneOptions{KeptCount: 1})
 				pruneCount++
 			}

@@ -200,6 +200,7 @@ func TestPruneDeletesOnlyWhatHasExpired(t *testing.T) {
 	// The first checkpoint precedes every backup, and the second can be resumed.
 	for _, isFull := range []bool{true, false} {
 		interrupted := NewRun(target, testPartition, "")
+		interrupted.header.StartedUnixMs = time.Now().Add(-2 * resumableLifetime).UnixMilli()
 		chunk, content := buildChunk(t, newRecords(1), &clusterpb.KeyRange{})
 		requireNoError(t, errors.Join(interrupted.SaveCheckpoint(t.Context(), nil), interrupted.PutFile(t.Context(), chunk.File, content)))
 		for index := 0; isFull && index < 4; index++ {
