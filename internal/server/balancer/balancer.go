@@ -50,6 +50,9 @@ type State struct {
 	Ranges []*bulkmoverpb.Partition
 	// IsMerging has the names of both ranges of each unfinished merge.
 	IsMerging map[string]bool
+	// KeptCopyRestrictions has a rebalance.Range.Restriction for each range whose next move or merge would end what an
+	// operator needs of an earlier move.
+	KeptCopyRestrictions map[string]string
 	// EndedMoves is in the order of their ends.
 	OpenMoves, EndedMoves []*bulkmoverpb.Move
 	// These are the limits on the running moves of each group, and of the cluster.

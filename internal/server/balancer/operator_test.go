@@ -88,6 +88,19 @@ func TestPinnedPartitionsStay(t *testing.T) {
 	s.waitForMove()
 }
 
+func TestRangesWithAKeptCopyStay(t *testing.T) {
+	s := newGrownSimulation(t)
+	s.permitSplits()
+	s.keptCopyRestrictions = map[string]string{}
+	for _, each := range s.ranges {
+		s.keptCopyRestrictions[each.name] = "stays while move 1 can be reversed"
+	}
+	s.requireRest(time.Hour)
+	s.requireNote("can be reversed")
+	s.keptCopyRestrictions = nil
+	s.waitForMove()
+}
+
 func TestBalancerYieldsToAnOperatorsMoveAndDoesNotUndoIt(t *testing.T) {
 	t.Parallel()
 	s := newEvenSimulation(t, 0, 2, 4, 0)

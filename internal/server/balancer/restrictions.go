@@ -33,6 +33,8 @@ type restrictions struct {
 	now       time.Time
 	settings  *bulkmoverpb.BalancerSettings
 	isMerging map[string]bool
+	// keptCopies is State.KeptCopyRestrictions.
+	keptCopies map[string]string
 	// endedMoves has the moves that still count, by range name, in the order of their ends.
 	endedMoves map[string][]*bulkmoverpb.Move
 	// rangeActions has the splits, merges and refused moves that still count, by partition, oldest first.
@@ -52,11 +54,11 @@ func isCompleted(move *bulkmoverpb.Move) bool {
 func newRestrictions(state *State, now time.Time) *restrictions {
 	r := &restrictions{
 		now: now, settings: state.Settings, isMerging: state.IsMerging, endedMoves: map[string][]*bulkmoverpb.Move{},
-		rangeActions: map[string][]*bulkmoverpb.BalancerAction{}, groups: map[uint64]string{},
+		rangeActions: map[string][]*bulkmoverpb.BalancerAction{}, groups: map[uint64]string{}, keptCopies: state.KeptCopyRestrictions,
 	}
 	abortsByGroup := map[uint64][]*bulkmoverpb.Move{}
 	for _, move := range state.EndedMoves {
-		if !now.Before(r.getDeadline(move, memoryFactor)) && !isKeptForReversal(move) {
+		if !now.Before(r.getDeadline(move, memoryFactor)) {
 			continue
 		}
 		r.endedMoves[move.Partition] = append(r.endedMoves[move.Partition], move)
@@ -95,10 +97,6 @@ func newRestrictions(state *State, now time.Time) *restrictions {
 func IsCancelled(move *bulkmoverpb.Move) bool {
 	reason := move.Progress.GetAbortReason()
 	return reason == OperatorCancelReason || reason == CancelReason
-}
-
-func isKeptForReversal(move *bulkmoverpb.Move) bool {
-	return move.Progress.GetSourceRetained() && move.Options.GetKeepSourceMs() > 0
 }
 
 // getDeadline returns the time that is factor windows, or factor times its duration, after the end of move.
@@ -154,6 +152,8 @@ func (r *restrictions) restrictRange(restricted *rebalance.Range) {
 		}
 	}
 	switch {
+	case r.keptCopies[restricted.Name] != "":
+		restricted.Restriction = r.keptCopies[restricted.Name]
 	case r.isPinned(restricted.Name):
 		restricted.Restriction = "is pinned"
 	case r.isMerging[restricted.Name]:
@@ -193,8 +193,6 @@ func (r *restrictions) applyMoves(restricted *rebalance.Range) (isHeldByOperator
 		return ""
 	}
 	switch reason := latest.Progress.GetAbortReason(); {
-	case isKeptForReversal(latest):
-		restricted.Restriction = fmt.Sprintf("has a copy that is kept for a reversal of move %d", latest.Id)
 	case reason == CancelReason:
 	case reason == OperatorCancelReason:
 		restricted.Restriction = describeWait(operatorFactor, "the cancellation of move %d", latest.Id)

@@ -50,6 +50,7 @@ func (s *simulation) ReadState(context.Context) *State {
 	state := &State{
 		Settings: s.settings, History: s.history, PauseReason: s.pauseReason, Groups: s.ListGroups(), EndedMoves: s.endedMoves,
 		MaxOutgoingMoves: s.maxGroupMoveCount, MaxIncomingMoves: s.maxGroupMoveCount, MaxRunningMoves: 128,
+		KeptCopyRestrictions: s.keptCopyRestrictions,
 	}
 	for _, each := range s.ranges {
 		state.Ranges = append(state.Ranges, each.describe())

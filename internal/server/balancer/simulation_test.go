@@ -148,6 +148,7 @@ type simulation struct {
 	ranges                            []*simulatedRange
 	openMoves                         []*simulatedMove
 	endedMoves                        []*bulkmoverpb.Move
+	keptCopyRestrictions              map[string]string
 	moveCount, splitCount, mergeCount int
 	movedBytes                        float64
 }

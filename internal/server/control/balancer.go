@@ -144,6 +144,7 @@ func (c balancedCluster) ReadState(ctx context.Context) *balancer.State {
 		return state
 	}
 	state.Ranges, state.IsMerging = make([]*bulkmoverpb.Partition, 0, len(s.entries)), map[string]bool{}
+	state.KeptCopyRestrictions = s.listKeptCopyRestrictions()
 	records := s.getRecordsView()
 	for partition := range s.entryIndex.ListPartitions("") {
 		for _, entry := range records.ListEntries(partition) {
