@@ -23,7 +23,7 @@ type Group interface {
 	// GetGroupAddress returns the newest known membership, this member included.
 	GetGroupAddress() *clusterpb.GroupAddress
 	// Propose appends command, which is no write, and returns what Replica.Apply has passed to its Entry.Done. It
-	// fails unless this member leads.
+	// fails unless this member leads. Only the library calls it: the host's own commands go through Replica.Propose.
 	Propose(ctx context.Context, command *clusterpb.Command) (Result, error)
 	// ConfirmLeader returns nil only if this member leads, and Replica.Apply has received every entry that was
 	// committed before the call.

@@ -40,7 +40,7 @@ func (r *Replica) releaseBlockedCopies(ctx context.Context, now time.Time) {
 		r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { command = current.NewAbandonCommand(existing.id, "") })
 		if command.GetReleaseSource() != nil {
 			existing.logger.Warn("releasing a kept copy that lacks a file of its reverse move", "index", wait.index)
-			_, _ = r.config.Group.Propose(ctx, command) // The next call repeats a command that fails.
+			_, _ = r.Propose(ctx, command) // The next call repeats a command that fails.
 		}
 	}
 }

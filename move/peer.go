@@ -53,8 +53,10 @@ func (s peerService) checkRunning() error {
 
 func (s peerService) Propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.ProposeResponse, error) {
 	// The caller's group has the version, so this group is about to get it, and the refusal is retryable.
-	if err := s.checkCommandVersion(command); err != nil {
+	if err := s.CheckProposal(ctx, command); messagepb.GetRefusal(err).GetReason() == messagepb.Refusal_REASON_INVALID {
 		return nil, messagepb.NewUnavailable("%v", err)
+	} else if err != nil {
+		return nil, err
 	}
 	if _, canSplit := s.config.Storage.(SplittingStorage); !canSplit && command.GetSplitPartition() != nil {
 		return nil, messagepb.NewInvalid("%v", errCannotSplit)

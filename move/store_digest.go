@@ -28,7 +28,7 @@ func (r *Replica) runDigestSampling(ctx context.Context) {
 	command := &clusterpb.Command{Kind: &clusterpb.Command_SampleDigests{SampleDigests: &clusterpb.SampleDigests{}}}
 	for notify.Sleep(ctx, DigestSampleInterval) == nil {
 		if r.config.Group.GetLeadership().IsLeader {
-			_, _ = r.config.Group.Propose(ctx, command) // The next interval's command replaces one that fails.
+			_, _ = r.Propose(ctx, command) // The next interval's command replaces one that fails.
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package embedded_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -26,5 +27,15 @@ func TestFinalizedGroupServesAfterALeaderChange(t *testing.T) {
 	requireNoError(t, cluster.writeRecords(ctx, "users", kv.Record{Key: []byte("a"), Value: []byte("1")}))
 	if value, _, err := cluster.Get(ctx, "users", []byte("a")); string(value) != "1" {
 		t.Fatalf("the read gave %q and %v; expected the written value", value, err)
+	}
+}
+
+// The library returns a final refusal only for a command that has not reached the log.
+func TestCommandOfALaterClusterVersionIsRefusedBeforeTheLog(t *testing.T) {
+	cluster, ctx := startCluster(t, "movingkv", 1, func(uint64) []string { return nil }), newContext(t)
+	const command = `{"createPartition": {"partition": "users", "id": 1}, "maxTerm": 1000}`
+	answer, err := cluster.sendRequest(ctx, cluster.listNodes(1), "POST", "/commands", []byte(command))
+	if answer.status != http.StatusBadRequest || !strings.Contains(string(answer.body), "is not active yet") {
+		t.Fatalf("the command gave %v; expected status 400 and the refusal of cluster version 4", err)
 	}
 }

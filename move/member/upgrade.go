@@ -27,6 +27,6 @@ func (m *Member) FinalizeUpgrade(ctx context.Context) error {
 	if blockers := cluster.ListUpgradeBlockers(version); len(blockers) > 0 {
 		return messagepb.NewUpgradeBlockedRefusal(version, blockers)
 	}
-	_, err := m.config.Group.Propose(ctx, clusterpb.NewSetClusterVersion(version))
+	_, err := m.Propose(ctx, clusterpb.NewSetClusterVersion(version))
 	return err
 }

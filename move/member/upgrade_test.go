@@ -28,10 +28,19 @@ func TestFinalizedGroupStillTalksToAnUpgradedOne(t *testing.T) {
 }
 
 func TestGatedCommandWaitsForTheFinalization(t *testing.T) {
-	leader := startGroup(t, 1).nodes[0]
+	group := startGroup(t, 1)
+	leader := group.nodes[0]
 	command := &clusterpb.Command{Kind: &clusterpb.Command_DiscardQuarantined{DiscardQuarantined: &clusterpb.DiscardQuarantined{}}}
-	if _, err := leader.Propose(t.Context(), command); messagepb.GetRefusal(err).GetReason() != messagepb.Refusal_REASON_INVALID {
-		t.Fatalf("the catalog gave %v; expected a final refusal", err)
+	if _, err := leader.member.Propose(t.Context(), command); messagepb.GetRefusal(err).GetReason() != messagepb.Refusal_REASON_INVALID {
+		t.Fatalf("the host's proposal gave %v; expected a final refusal", err)
+	}
+	// A member with an earlier release would apply a command that has reached the log.
+	if _, err := leader.Propose(t.Context(), command); err == nil || messagepb.GetRefusal(err) != nil {
+		t.Fatalf("a logged command gave %v; expected an error that is no refusal", err)
+	}
+	// A follower can become the leader at any time.
+	if err := group.nodes[1].member.CheckProposal(t.Context(), command); err == nil {
+		t.Fatal("a follower has permitted the command")
 	}
 	if _, err := leader.member.GetPeerService().Propose(t.Context(), command); !messagepb.GetRefusal(err).IsRetryable() {
 		t.Fatalf("a peer's proposal gave %v; expected a retryable refusal", err)

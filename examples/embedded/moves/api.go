@@ -78,7 +78,7 @@ func (h *host) runCommand(request *http.Request) ([]byte, error) {
 	if create := command.GetCreatePartition(); create != nil {
 		create.PreservesIncoming = true // This host has no directory that knows whether a move has ended.
 	}
-	_, err = group{h}.Propose(request.Context(), command)
+	_, err = h.member.Propose(request.Context(), command)
 	return nil, convertRefusal(err)
 }
 

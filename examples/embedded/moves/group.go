@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move"
+	"github.com/porchester-graph/bulkmover/move/catalog"
 
 	"example.com/embedded/kv"
 )
@@ -19,6 +20,8 @@ import (
 const (
 	// commandEntryTag is the first byte of a log entry that holds one of the library's commands.
 	commandEntryTag = 2
+	// version6EntryTag replaces it from cluster version 6 on. An earlier release exits at such an entry, instead of skipping it.
+	version6EntryTag = 3
 	// peerPortOffset selects the port of the library's calls and files.
 	peerPortOffset = 2
 )
@@ -31,9 +34,17 @@ func listCatalogMembers(members []kv.Member) (listed []*clusterpb.Member) {
 	return listed
 }
 
+func encodeCommand(command *clusterpb.Command) ([]byte, error) {
+	header := []byte{commandEntryTag}
+	if catalog.GetIntroducingVersion(command) >= clusterpb.ClusterVersion6 {
+		header[0] = version6EntryTag
+	}
+	return proto.MarshalOptions{}.MarshalAppend(header, command)
+}
+
 // decodeCommand returns the library's form of a log entry. Writes keep the plain store's encoding in the log.
 func decodeCommand(entry []byte) (*clusterpb.Command, error) {
-	if len(entry) > 0 && entry[0] == commandEntryTag {
+	if len(entry) > 0 && (entry[0] == commandEntryTag || entry[0] == version6EntryTag) {
 		command := &clusterpb.Command{}
 		return command, proto.Unmarshal(entry[1:], command)
 	}
@@ -60,7 +71,7 @@ func (g group) GetLeadership() move.Leadership {
 }
 
 func (g group) Propose(ctx context.Context, command *clusterpb.Command) (move.Result, error) {
-	entry, err := proto.MarshalOptions{}.MarshalAppend([]byte{commandEntryTag}, command)
+	entry, err := encodeCommand(command)
 	if err != nil {
 		return move.Result{}, err
 	}
