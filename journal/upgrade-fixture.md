@@ -9,3 +9,6 @@ Concurrent runs wait for each other on a reservation of port 6140. The test fail
 
 A replicated system can hide an unreadable format by copying from its peers. The test therefore also fails if a node discards its log
 or reports a storage error, and it checks on a copy that the fixture really holds an unfinished repair.
+
+From d82e904a on, a node recognizes copied files, and an extracted archive is a copy. The test therefore rewrites the record of each log's origin, as a block-level image would keep it.
+That fixture also has a split partition, and two backups of it.
