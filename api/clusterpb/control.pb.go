@@ -716,6 +716,8 @@ type DirectoryEntry struct {
 	// disjoint, except that an entry in STATE_CREATING is an unfinished split, and lies within another one.
 	Bounds       *messagepb.RangeBounds  `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	AtomicPrefix *messagepb.AtomicPrefix `protobuf:"bytes,341,opt,name=atomic_prefix,json=atomicPrefix,proto3" json:"atomic_prefix,omitempty"`
+	// The ID under which atomic_prefix was declared; 0 if that was before cluster version 6.
+	AtomicPrefixId uint64 `protobuf:"varint,640,opt,name=atomic_prefix_id,json=atomicPrefixId,proto3" json:"atomic_prefix_id,omitempty"`
 	// For a range other than the lowest: the ID of its partition's creation. operation_id is that of its split.
 	PartitionCreationId uint64 `protobuf:"varint,342,opt,name=partition_creation_id,json=partitionCreationId,proto3" json:"partition_creation_id,omitempty"`
 	// The ID of the unfinished merge of this range into its lower neighbor; 0 if none.
@@ -850,6 +852,13 @@ func (x *DirectoryEntry) GetAtomicPrefix() *messagepb.AtomicPrefix {
 		return x.AtomicPrefix
 	}
 	return nil
+}
+
+func (x *DirectoryEntry) GetAtomicPrefixId() uint64 {
+	if x != nil {
+		return x.AtomicPrefixId
+	}
+	return 0
 }
 
 func (x *DirectoryEntry) GetPartitionCreationId() uint64 {
@@ -1094,7 +1103,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x0ereserved_names\x18\v \x03(\tR\rreservedNames\x12.\n" +
 	"\x13has_checked_entries\x18\f \x01(\bR\x11hasCheckedEntriesB\n" +
 	"\n" +
-	"\b_last_id\"\xa5\x06\n" +
+	"\b_last_id\"\xd0\x06\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -1109,7 +1118,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x12restore_timeout_ms\x18\xd6\x03 \x01(\x04R\x10restoreTimeoutMs\x12.\n" +
 	"\x13last_backup_unix_ms\x18\xf4\x02 \x01(\x03R\x10lastBackupUnixMs\x122\n" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
-	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x123\n" +
+	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x12)\n" +
+	"\x10atomic_prefix_id\x18\x80\x05 \x01(\x04R\x0eatomicPrefixId\x123\n" +
 	"\x15partition_creation_id\x18\xd6\x02 \x01(\x04R\x13partitionCreationId\x12\x1a\n" +
 	"\bmerge_id\x18\x92\x04 \x01(\x04R\amergeId\"A\n" +
 	"\x05State\x12\x10\n" +

@@ -4378,7 +4378,9 @@ type GroupInventory_OwnedPartition struct {
 	OperationId uint64 `protobuf:"varint,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Epoch       uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Absent for all keys.
-	Bounds        *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Bounds *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// Equal for two ranges only if they are from one creation. It can differ although they are, and is 0 from an earlier release.
+	CreationId    uint64 `protobuf:"varint,640,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4432,6 +4434,13 @@ func (x *GroupInventory_OwnedPartition) GetBounds() *RangeBounds {
 		return x.Bounds
 	}
 	return nil
+}
+
+func (x *GroupInventory_OwnedPartition) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
 }
 
 type GroupRegistry_NodeList struct {
@@ -4684,7 +4693,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rreplica_bytes\x18\xce\x04 \x01(\x04R\freplicaBytes\x127\n" +
 	"\x17replacement_wait_reason\x18\xcf\x04 \x01(\tR\x15replacementWaitReason\x122\n" +
 	"\x14replacement_forecast\x18\xc6\x05 \x01(\tR\x13replacementForecast\x125\n" +
-	"\x16accepted_restore_count\x18\xec\x04 \x01(\x04R\x14acceptedRestoreCount\"\xd2\v\n" +
+	"\x16accepted_restore_count\x18\xec\x04 \x01(\x04R\x14acceptedRestoreCount\"\xf5\v\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -4716,11 +4725,13 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2+.bulkmover.v1.GroupInventory.OwnedPartitionR\x05value:\x028\x01\x1a\\\n" +
 	"\x13IncomingBoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x05value:\x028\x01\x1a}\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x05value:\x028\x01\x1a\x9f\x01\n" +
 	"\x0eOwnedPartition\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x04R\voperationId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
-	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\"\xf0\x02\n" +
+	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12 \n" +
+	"\vcreation_id\x18\x80\x05 \x01(\x04R\n" +
+	"creationId\"\xf0\x02\n" +
 	"\rGroupRegistry\x12/\n" +
 	"\x13control_incarnation\x18\x01 \x01(\x04R\x12controlIncarnation\x12>\n" +
 	"\rcontrol_nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\fcontrolNodes\x12L\n" +

@@ -39,16 +39,10 @@ func (c *Catalog) applyDirectoryOwnership(command *clusterpb.ApplyDirectoryOwner
 	for _, name := range c.ListPartitions(Incoming, Serving, Frozen) {
 		record := c.state.Partitions[name]
 		operationID := getOwningOperationID(record)
-		if !c.isCoveredByOwnership(command, name) || operationID > command.LastId ||
-			slices.Contains(command.IncomingMoveIds, operationID) {
+		epoch, isDecided, isAssigned := c.classifyCopy(command, name)
+		if !isDecided {
 			continue
 		}
-		if slices.Contains(command.RevokedMoveIds, operationID) || command.PreservesQuarantined && record.Incoming.GetIsQuarantined() {
-			continue
-		}
-		epoch, isAssigned := getAssignedEpoch(command, name, operationID)
-		// Only an incoming copy can still be wider, and its activation would serve another range's keys.
-		isAssigned = isAssigned && !c.isWiderThanAssigned(command, name, record)
 		if !isAssigned && c.GetClusterVersion() >= clusterpb.ClusterVersion5 && canBeComplete(record) {
 			c.quarantineStore(&clusterpb.QuarantinePartition{Partition: name, OperationId: operationID, ProtectedThroughId: operationID})
 			continue
@@ -81,6 +75,19 @@ func (c *Catalog) applyDirectoryOwnership(command *clusterpb.ApplyDirectoryOwner
 	c.state.SuspendedPartitions = slices.DeleteFunc(c.state.SuspendedPartitions,
 		func(name string) bool { return !slices.Contains(command.GetSuspendedPartitions(), name) })
 	return Effect{}, nil
+}
+
+// classifyCopy reports whether command decides about the group's copy of name and, if so, whether it assigns that to the group at epoch.
+func (c *Catalog) classifyCopy(command *clusterpb.ApplyDirectoryOwnership, name string) (epoch uint64, isDecided, isAssigned bool) {
+	record := c.state.Partitions[name]
+	operationID := getOwningOperationID(record)
+	if !c.isCoveredByOwnership(command, name) || operationID > command.LastId || slices.Contains(command.IncomingMoveIds, operationID) ||
+		slices.Contains(command.RevokedMoveIds, operationID) || command.PreservesQuarantined && record.Incoming.GetIsQuarantined() {
+		return 0, false, false
+	}
+	epoch, isAssigned = getAssignedEpoch(command, name, operationID)
+	// Only an incoming copy can still be wider, and its activation would serve another range's keys.
+	return epoch, true, isAssigned && !c.isWiderThanAssigned(command, name, record)
 }
 
 // getOwningOperationID returns the ID of the move or the creation that brought the partition of record here.

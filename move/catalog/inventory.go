@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -89,8 +90,13 @@ func (c *Catalog) GetOwnedPartitions() map[string]*messagepb.GroupInventory_Owne
 	owned := map[string]*messagepb.GroupInventory_OwnedPartition{}
 	for _, name := range c.ListPartitions(Serving, Frozen) {
 		record := c.state.Partitions[name]
+		store, firstStoreID := c.state.Stores[record.StoreId], record.StoreId
+		if ancestors := store.Splits.GetAncestors(); len(ancestors) > 0 {
+			firstStoreID = ancestors[len(ancestors)-1].StoreId
+		}
 		owned[name] = &messagepb.GroupInventory_OwnedPartition{
-			OperationId: getOwningOperationID(record), Epoch: record.Epoch, Bounds: c.state.Stores[record.StoreId].Range.GetBounds(),
+			OperationId: getOwningOperationID(record), Epoch: record.Epoch, Bounds: store.Range.GetBounds(),
+			CreationId: cmp.Or(store.CreationId, firstStoreID),
 		}
 	}
 	return owned

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,30 @@ func (c *Catalog) CheckQuarantineIsKept(command *clusterpb.Command) error {
 		return c.newQuarantineRefusal(name, id)
 	}
 	return nil
+}
+
+// ProtectUnassignedCopies keeps command, which may be nil, from deleting a complete copy at cluster version 4. Its sender has
+// done that for the copies that it has seen, but a rollback can have brought others back since. It adds each incoming one to
+// command.RevokedMoveIds, and returns a quarantine of each owned one. Those must apply first.
+func (c *Catalog) ProtectUnassignedCopies(command *clusterpb.ApplyDirectoryOwnership) (quarantines []*clusterpb.Command) {
+	if !command.GetPreservesQuarantined() || command.RestoreCount < c.state.RestoreCount || c.GetClusterVersion() >= clusterpb.ClusterVersion5 {
+		return nil
+	}
+	for _, name := range c.ListPartitions(Incoming, Serving, Frozen) {
+		record := c.state.Partitions[name]
+		switch _, isDecided, isAssigned := c.classifyCopy(command, name); {
+		case !isDecided || isAssigned || !canBeComplete(record):
+		case record.State == Incoming:
+			command.RevokedMoveIds = append(command.RevokedMoveIds, record.Incoming.Id)
+		default:
+			quarantines = append(quarantines, &clusterpb.Command{Kind: &clusterpb.Command_QuarantinePartition{
+				QuarantinePartition: &clusterpb.QuarantinePartition{
+					Partition: name, OperationId: getOwningOperationID(record), ProtectedThroughId: math.MaxUint64,
+				},
+			}})
+		}
+	}
+	return quarantines
 }
 
 // GetActivationSource returns the source of the move if activate would make the group serve its partition. It returns

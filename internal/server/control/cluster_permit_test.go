@@ -51,6 +51,7 @@ func TestEmptyRecordsStartNoClusterWhileANodeLacksAPermit(t *testing.T) {
 	c.requireNoDenial(expectedText)
 	registration := &bulkmoverpb.AddGroupRequest{Id: 1, Nodes: c.groups[1].nodes}
 	requireErrorText(t, getError(c.getLeader().AddGroup(t.Context(), registration)), expectedText)
+	requireErrorText(t, getError(c.getLeader().UpdateBalancer(t.Context(), &bulkmoverpb.UpdateBalancerRequest{})), expectedText)
 	requireErrorText(t, getError(RecorderServer{Service: c.getLeader()}.GetGroupProgress(t.Context(),
 		&clusterpb.GetGroupProgressRequest{Group: 2, NodeId: 7, FormingIncarnation: 100})), expectedText)
 

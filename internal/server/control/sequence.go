@@ -78,6 +78,9 @@ func (a *orderedAction) isRepeated() bool { return a.minSequenceNumbers[a.object
 // commitChanges is runTransaction, unless a later request has superseded this one.
 func (a *orderedAction) commitChanges(build func(changes *changeSet) error) error {
 	err := a.runTransaction(func(changes *changeSet) error {
+		if a.permit.isMissing {
+			return a.checkHasDirectory() // The change would vanish with the return of the volumes.
+		}
 		if a.checkPrecondition != nil {
 			if err := a.checkPrecondition(); err != nil {
 				return err

@@ -119,6 +119,7 @@ func (a *orderedAction) setAtomicPrefix(ctx context.Context, request *bulkmoverp
 		if entries, err = a.listRanges(request.Name); err != nil {
 			return err
 		}
+		id = a.allocateID(changes)
 		for _, entry := range entries {
 			if err := a.checkRangeIdle(entry); err != nil {
 				return err
@@ -127,9 +128,11 @@ func (a *orderedAction) setAtomicPrefix(ctx context.Context, request *bulkmoverp
 				return bulkmoverpb.NewInvalid("partition %q is split at key %.64q, which is inside a prefix of %s",
 					request.Name, key, request.AtomicPrefix.Format())
 			}
-			changes.EditEntry(entry).AtomicPrefix = request.AtomicPrefix
+			edited := changes.EditEntry(entry)
+			if edited.AtomicPrefix = request.AtomicPrefix; a.getClusterVersion() >= clusterpb.ClusterVersion6 {
+				edited.AtomicPrefixId = id
+			}
 		}
-		id = a.allocateID(changes)
 		return nil
 	})
 	if err != nil {
@@ -176,6 +179,9 @@ func (s *Service) SplitPartition(ctx context.Context, request *bulkmoverpb.Split
 
 func (a *orderedAction) splitPartition(ctx context.Context, request *bulkmoverpb.SplitPartitionRequest) (*bulkmoverpb.Partition, error) {
 	if err := cmp.Or(a.checkClusterVersion(clusterpb.ClusterVersion5, "partition split"), a.checkRecordsCurrent(ctx)); err != nil {
+		return nil, err
+	}
+	if err := a.alignAtomicPrefix(ctx, request.Name, request.Key); err != nil {
 		return nil, err
 	}
 	var intent *partitionIntent
@@ -252,11 +258,6 @@ func (s *session) proposeSplit(upper *clusterpb.DirectoryEntry, owner *group) er
 	})
 	if parent == nil {
 		return bulkmoverpb.NewInvalid("partition %q has been dropped", messagepb.GetPartitionName(upper.Name))
-	}
-	// The group can lack the prefix after an interrupted request or a restore. The split repeats the cause of a rejection.
-	if err := s.proposeUntilAnswered(upper, owner,
-		ownership.NewAtomicPrefixCommand(parent.Name, upper.OperationId, upper.AtomicPrefix)); err != nil && !isRejected(err) {
-		return err
 	}
 	// The release of version 5 answers no request for a preparation, and cannot remove a store that has prepared links.
 	if s.getClusterVersion() >= clusterpb.ClusterVersion6 {

@@ -83,7 +83,7 @@ func (s *Service) PlanSplit(ctx context.Context, request *bulkmoverpb.PlanSplitR
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(current.checkClusterVersion(clusterpb.ClusterVersion5, "partition split"), checkHasAtomicPrefix(entries[0])); err != nil {
+	if err := current.checkClusterVersion(clusterpb.ClusterVersion5, "partition split"); err != nil {
 		return nil, err
 	}
 	partition, err := current.describeRanges(ctx, request.Name)
@@ -91,6 +91,12 @@ func (s *Service) PlanSplit(ctx context.Context, request *bulkmoverpb.PlanSplitR
 		return nil, err
 	}
 	selected := slices.MaxFunc(partition.Ranges, func(a, b *bulkmoverpb.Partition) int { return cmp.Compare(getValue(a), getValue(b)) })
+	// Restored records can lack the prefix that the group enforces.
+	if selected.AtomicPrefix == nil {
+		if err := checkHasAtomicPrefix(entries[0]); err != nil {
+			return nil, err
+		}
+	}
 	if request.Metric == bulkmoverpb.PlanSplitRequest_METRIC_SIZE {
 		return current.findMiddleKey(ctx, selected.Name)
 	}
@@ -98,7 +104,7 @@ func (s *Service) PlanSplit(ctx context.Context, request *bulkmoverpb.PlanSplitR
 	if err != nil {
 		return nil, err
 	}
-	sample.AtomicPrefix = entries[0].AtomicPrefix
+	sample.AtomicPrefix = cmp.Or(selected.AtomicPrefix, entries[0].AtomicPrefix)
 	plan, err := keysample.PlanSplit(messagepb.GetPartitionName(selected.Name), sample)
 	return plan, bulkmoverpb.ConvertToStatus(err)
 }

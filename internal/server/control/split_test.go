@@ -45,8 +45,8 @@ func (c *testCluster) requireBoundaries(keys ...string) {
 
 func TestSplitHasOneBoundaryAfterEachFaultAtEachStep(t *testing.T) {
 	t.Parallel()
-	// The steps record the intent, declare the prefix, split, and record the result.
-	const stepCount = 4
+	// The steps record the intent, split, and record the result.
+	const stepCount = 3
 	for _, kind := range []faultKind{faultLost, faultApplied, faultDelayed, faultLeaderChangeBefore, faultLeaderChangeAfter} {
 		for step := 1; step <= stepCount; step++ {
 			t.Run(fmt.Sprintf("%s_at_%d", kind, step), func(t *testing.T) {

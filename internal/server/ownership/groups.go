@@ -31,7 +31,7 @@ func (d *decision) reconcileGroups() Actions {
 		return actions
 	}
 	switch {
-	case d.replayLostSplits(survey):
+	case d.replayLostSplits(survey), d.IsOld && d.inferLostSplits(survey, waitingIDs):
 	case len(waitingIDs) > 0 && len(d.groupIDs) == 1 && d.AreConfirmed():
 		d.recoverFromDirectory(waitingIDs[0], survey[waitingIDs[0]])
 	case len(waitingIDs) > 0 && d.IsOld && len(d.groupIDs) >= len(d.Groups.ListGroupIDs()):

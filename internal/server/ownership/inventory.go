@@ -23,6 +23,8 @@ type Claim struct {
 	Bounds *clusterpb.KeyRange
 	// OperationID is the ID of the creation or the move that made the group the owner.
 	OperationID, Epoch uint64
+	// CreationID is OwnedPartition.creation_id.
+	CreationID uint64
 }
 
 func (c Claim) overlaps(other Claim) bool {
@@ -92,7 +94,7 @@ func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 	for name, owned := range status.Inventory.GetOwnedPartitions() {
 		inventory.Claims = append(inventory.Claims, Claim{
 			GroupID: status.Id, Name: name, Partition: messagepb.GetPartitionName(name), Bounds: toKeyRange(owned.Bounds),
-			OperationID: owned.OperationId, Epoch: owned.Epoch,
+			OperationID: owned.OperationId, Epoch: owned.Epoch, CreationID: owned.CreationId,
 		})
 	}
 	slices.SortFunc(inventory.Claims, func(a, b Claim) int { return cmp.Compare(a.Name, b.Name) })

@@ -55,7 +55,15 @@ func TestSimulationCatchesMutations(t *testing.T) {
 		name, expectedViolation string
 		reconcile               reconcileFunction
 	}{
-		{"a recovery quarantines nothing", "deleted copy", skipProposals("quarantine")},
+		{"a recovery quarantines nothing", "deleted copy", func(records *Records, round *Round) (Actions, Findings) {
+			actions, findings := skipProposals("quarantine")(records, round)
+			for _, proposal := range actions.Proposals {
+				if command := proposal.Command.GetApplyDirectoryOwnership(); command != nil {
+					command.PreservesQuarantined = false // The group's leader then quarantines nothing either.
+				}
+			}
+			return actions, findings
+		}},
 		{"a comparison quarantines nothing", "no convergence", skipProposals("quarantine")},
 		{"an abort without the source needs no revocation", "two owners", skipProposals("revoke")},
 		{"a pending abort is not delivered", "no convergence", skipProposals("abort")},

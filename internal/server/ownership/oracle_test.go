@@ -97,12 +97,9 @@ func (s *simulation) writeRecord(g *simulatedGroup, name string) {
 // checkDeletion takes a store that sent has deleted, and whether the group owned it.
 func (s *simulation) checkDeletion(removed storeContent, sent message, wasOwned, wasQuarantined bool) {
 	name, isRecovery := s.names[removed.lineage], sent.command.GetApplyDirectoryOwnership() != nil
-	// Version 4 deletes a copy whose quarantine an unnoticed rollback has reverted since.
-	isUnprotected := isRecovery && s.clusterVersion == clusterpb.ClusterVersion4 && sent.evidenceStep < s.groups[sent.groupID].rolledBackAt
 	switch {
 	case wasQuarantined && sent.command.GetDropPartition() == nil:
 		s.reportViolation("deleted copy: {%v} has deleted the quarantined copy of partition %q from group %d", sent.command, name, sent.groupID)
-	case isUnprotected:
 	case isRecovery && wasOwned && removed.lastWrites != keyWrites{}:
 		s.reportViolation("deleted copy: a forced recovery has deleted partition %q from group %d", name, sent.groupID)
 	case s.givenUpAt[name] > removed.lineage:

@@ -89,7 +89,7 @@ func NewSplitEntry(parent *clusterpb.DirectoryEntry, key []byte) *clusterpb.Dire
 	return &clusterpb.DirectoryEntry{
 		Name:  messagepb.FormatRangeName(messagepb.GetPartitionName(parent.Name), key),
 		Group: parent.Group, Epoch: parent.Epoch + 1, AtomicPrefix: parent.AtomicPrefix, PartitionCreationId: GetCreationID(parent),
-		Bounds: &messagepb.RangeBounds{StartKey: key, EndKey: parent.Bounds.GetEndKey()},
+		Bounds: &messagepb.RangeBounds{StartKey: key, EndKey: parent.Bounds.GetEndKey()}, AtomicPrefixId: parent.AtomicPrefixId,
 	}
 }
 

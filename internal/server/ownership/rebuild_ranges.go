@@ -107,7 +107,7 @@ func (p *rebuildPlan) adoptPartition(partition string, owners []candidate) {
 	}
 	addEntry := func(entry *clusterpb.DirectoryEntry, isMissing bool) {
 		entry.Name, entry.AtomicPrefix = messagepb.FormatRangeName(partition, entry.Bounds.GetStartKey()), latest.GetAtomicPrefix()
-		if entry.Name == partition {
+		if entry.AtomicPrefixId = latest.GetAtomicPrefixId(); entry.Name == partition {
 			entry.OperationId = creationID
 		} else {
 			entry.PartitionCreationId = creationID

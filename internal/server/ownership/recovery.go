@@ -36,8 +36,12 @@ func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 		revokeUnassignedCopies(command, inventory)
 	}
 	var quarantines []Proposal
+	var assigned []Claim
 	for _, claim := range inventory.Claims {
 		id := claim.OperationID
+		if isCovered(claim.Name) && d.isAssigned(claim) {
+			assigned = append(assigned, claim)
+		}
 		if isCovered(claim.Name) && !d.isAssigned(claim) && id <= d.LastID &&
 			!slices.Contains(command.IncomingMoveIds, id) && !slices.Contains(command.RevokedMoveIds, id) {
 			// A later restore can bring back the same store with wider bounds.
@@ -46,8 +50,14 @@ func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 			quarantines = append(quarantines, quarantine)
 		}
 	}
-	if d.proposeAll(quarantines...) == nil {
-		d.findings.HasAppliedDirectory = d.proposeAll(d.newOwnershipProposal(groupID, command)) == nil
+	if d.proposeAll(quarantines...) != nil || !d.repeatDeclarations("declare prefix", assigned) {
+		return
+	}
+	if d.findings.HasAppliedDirectory = d.proposeAll(d.newOwnershipProposal(groupID, command)) == nil; d.findings.HasAppliedDirectory {
+		// A store rejects the declaration during a move out of the group, which that command has now ended.
+		d.repeatDeclarations("declare prefix again", slices.DeleteFunc(assigned, func(claim Claim) bool {
+			return d.outcomes[proposalKey{groupID, "declare prefix", claim.Name}] == nil
+		}))
 	}
 }
 

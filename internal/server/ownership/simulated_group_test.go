@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/move/catalog"
@@ -47,8 +49,6 @@ type simulatedGroup struct {
 	id      uint64
 	backups []groupDisks
 	isDown  bool
-	// rolledBackAt is the step of the latest unnoticed rollback.
-	rolledBackAt int
 	// needsAcceptance means that the disks are old or unproven. acceptedCount is the restore count that its nodes have adopted.
 	needsAcceptance bool
 	acceptedCount   uint64
@@ -157,6 +157,14 @@ func (s *simulation) deliverMessage(sent message) error {
 	}
 	if err := s.checkActivation(g, command.GetActivate()); err != nil {
 		return err
+	}
+	if command.GetApplyDirectoryOwnership() != nil { // As a leader in package replica does.
+		command = proto.CloneOf(command)
+		for _, quarantine := range g.catalog.ProtectUnassignedCopies(command.GetApplyDirectoryOwnership()) {
+			if err := s.deliverMessage(message{groupID: g.id, command: quarantine}); err != nil {
+				return err
+			}
+		}
 	}
 	s.checkQuarantine(g, command.GetQuarantinePartition())
 	for {

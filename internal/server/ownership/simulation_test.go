@@ -239,7 +239,7 @@ func (s *simulation) injectFault(fault event, g *simulatedGroup) {
 			return // The admission notices that.
 		}
 		s.replaceDisks(g, backup.clone())
-		s.hasUnnoticedFault, g.rolledBackAt = true, s.step
+		s.hasUnnoticedFault = true
 	case fault == eventControlRestore && len(c.backups) > 0:
 		s.restoreControl(max(0, len(c.backups)-1-s.random.IntN(2)))
 	case fault == eventControlLoss:

@@ -139,6 +139,10 @@ func (r *Replica) Propose(ctx context.Context, command *clusterpb.Command) (move
 		if err := r.checkActivation(ctx, kind.Activate); err != nil {
 			return move.Result{}, err
 		}
+	case *clusterpb.Command_ApplyDirectoryOwnership:
+		if err := r.protectUnassignedCopies(ctx, kind.ApplyDirectoryOwnership, leader.Term); err != nil {
+			return move.Result{}, err
+		}
 	case *clusterpb.Command_Unfreeze:
 		if err := r.checkUnfreeze(kind.Unfreeze); err != nil {
 			return move.Result{}, err

@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
@@ -13,7 +15,12 @@ import (
 // completeSplit sets the fields of split that only the leader knows.
 func (r *Replica) completeSplit(split *clusterpb.SplitPartition) {
 	var storeID uint64
-	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { storeID = current.GetPartition(split.Partition).GetStoreId() })
+	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
+		// The replay of a split that the directory lacks too keeps the store's prefix.
+		if storeID = current.GetPartition(split.Partition).GetStoreId(); split.IsReplay && split.AtomicPrefix == nil {
+			split.AtomicPrefix = proto.CloneOf(current.GetStore(storeID).GetRange().GetAtomicPrefix())
+		}
+	})
 	split.MaxStoreCount, split.UpperMillionths = uint64(r.config.Resources.StoreCount), storemachine.Millionths/2
 	// The share is only an estimate until the scan, so a store that cannot give it does not prevent the split.
 	if store := partition.GetUsable(r.moves.GetCopy(storeID)); store != nil {
