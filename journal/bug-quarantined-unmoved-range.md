@@ -13,6 +13,6 @@ Only `node export` reached the other part.
 - Both claims must be from one creation. Otherwise the copy of a dropped partition would fill a lost range of its successor. Inventories now report the creation's ID.
 - The leader fills in the store's atomic prefix, so the replay needs cluster version 6.
 
-**What remains.** The whole copy is still quarantined before the finalization, if the part moved before it, or if that part is just between the commit and the activation of a further move.
+**What remains.** The whole copy is still quarantined before the finalization, if either copy arrived by a move before it, or if the moved part is just between the commit and the activation of a further move.
 
 **Tests.** `TestRestoreUnderOldRecordsKeepsTheRangesThatNeverMoved` and `TestRestoredCopyOfADroppedPartitionFillsNoRangeOfItsSuccessor`.

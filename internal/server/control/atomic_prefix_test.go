@@ -1,9 +1,12 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 func (c *testCluster) declarePrefixLength(length uint32) {
@@ -79,4 +82,24 @@ func TestDeclaredAtomicPrefixOutlastsRestores(t *testing.T) {
 			})
 		}
 	}
+}
+
+// See journal/bug-reverted-atomic-prefix.md.
+func TestKnownIssueRestoredGroupKeepsAPrefixThatWasReplacedAtClusterVersion5(t *testing.T) {
+	t.Parallel()
+	c := &testCluster{t: t, log: &memoryLog{term: 1, records: map[string][]byte{}, clusterVersion: clusterpb.ClusterVersion5}}
+	c.groups = []*fakeGroup{startFakeGroup(t, 0, c.log), startFakeGroup(t, 1, c.log)}
+	c.groups[1].runLocked(func() { c.groups[1].incarnation = 1 })
+	c.startServices(Config{})
+	mustCall(c, (*Service).AddGroup, &bulkmoverpb.AddGroupRequest{Id: 1, Nodes: c.groups[1].nodes})
+	c.createPartition("p", 1)
+	c.declarePrefixLength(3)
+	restoreCatalog := c.backUpCatalog(1)
+	c.declarePrefixLength(2)
+	c.restoreGroup(1, restoreCatalog)
+	var violation error
+	if prefix := mustCall(c, (*Service).GetPartition, &bulkmoverpb.PartitionRequest{Name: "p"}).AtomicPrefix; prefix.GetLength() != 2 {
+		violation = fmt.Errorf("the atomic prefix is %s; expected bytes:2", prefix.Format())
+	}
+	knownissue.ExpectFailure(t, violation)
 }

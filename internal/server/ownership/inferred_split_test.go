@@ -1,11 +1,13 @@
 package ownership
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 // splitAndMove splits "p" in group 1 at "f" and "m", and moves the range with movedName to group 2. The partition has
@@ -19,9 +21,11 @@ func (s script) splitAndMove(creationID uint64, movedName string) {
 		s.applyCommand(1, NewSplitCommand("p", upper))
 	}
 	moveID := creationID + 4
-	s.applyCommand(1, NewPutMoveCommand(&clusterpb.MoveSpec{
-		Id: moveID, Partition: movedName, Destination: &clusterpb.GroupAddress{Id: 2}, CreationId: creationID,
-	}))
+	spec := &clusterpb.MoveSpec{Id: moveID, Partition: movedName, Destination: &clusterpb.GroupAddress{Id: 2}}
+	if s.clusterVersion >= clusterpb.ClusterVersion6 {
+		spec.CreationId = creationID
+	}
+	s.applyCommand(1, NewPutMoveCommand(spec))
 	for range 10 {
 		s.stepMover(s.groups[1], moveID)
 	}
@@ -61,4 +65,27 @@ func TestRestoredCopyOfADroppedPartitionFillsNoRangeOfItsSuccessor(t *testing.T)
 	s.splitAndMove(3, messagepb.FormatRangeName("p", []byte("m")))
 	s.restoreGroup(1, backup)
 	s.requireOwners("[[] [] [2] [2]]")
+}
+
+// See journal/bug-quarantined-unmoved-range.md.
+func TestKnownIssueRestoreAtClusterVersion5QuarantinesARangeThatNeverMoved(t *testing.T) {
+	t.Parallel()
+	s := script{newSimulation(1, Reconcile), t}
+	s.isHealed, s.clusterVersion, s.control.clusterVersion = true, clusterpb.ClusterVersion5, clusterpb.ClusterVersion5
+	for _, g := range s.groups[1:] {
+		g.groupDisks = s.newEmptyDisks()
+	}
+	s.runControl()
+	s.applyCommand(1, newCreateCommand("p", 1))
+	backup, upperName := s.groups[1].clone(), messagepb.FormatRangeName("p", []byte("m"))
+	s.splitAndMove(1, upperName)
+	s.restoreGroup(1, backup)
+	if ids := s.listServingGroups(upperName); len(ids) != 1 || s.groups[1].isRecovering() {
+		t.Fatalf("groups %v serve the moved range, and isRecovering is %t; expected one group and false", ids, s.groups[1].isRecovering())
+	}
+	var violation error
+	if len(s.listServingGroups("p")) == 0 {
+		violation = errors.New("no group serves the lowest range")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
