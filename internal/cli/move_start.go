@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"strings"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
-	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
 )
 
 // moveOptionFlags are the flags of every command that starts moves.
@@ -123,13 +121,20 @@ func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMov
 	if request.Options, err = f.getOptions(); err != nil {
 		return err
 	}
+	// The ranges that an earlier command has moved can have been merged since.
+	history, err := in.fetchMoveHistory(request)
+	if err != nil {
+		return err
+	} else if len(history.own) > 0 {
+		return f.moveAllRanges(in, request, history)
+	}
 	start := in.client.Admin().StartMove
 	if request.RangeKey != nil {
 		start = in.client.Admin().StartRangeMove
 	}
 	move, err := start(in.ctx, request)
-	if bulkmoverpb.GetRefusal(err).GetRangeBounds() != nil && !f.isDryRun {
-		return f.moveAllRanges(in, request)
+	if bulkmoverpb.GetRefusal(err).GetRangeBounds() != nil {
+		return f.moveAllRanges(in, request, history)
 	} else if err != nil {
 		return in.explainUnsupported(clusterpb.ClusterVersion5, "move start --range", err)
 	}
@@ -143,32 +148,6 @@ func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMov
 	return in.followMove(move, f.isDetached || f.isDryRun)
 }
 
-// moveAllRanges runs request for each range of a split partition that is not at its destination.
-func (f *moveStartFlags) moveAllRanges(in *invocation, request *bulkmoverpb.StartMoveRequest) error {
-	planID := cmp.Or(request.RequestId, rand.Text())
-	planMoves := func() (*rebalance.Plan, error) {
-		partition, err := in.client.Admin().GetPartition(in.ctx, &bulkmoverpb.PartitionRequest{Name: request.Partition})
-		if err != nil {
-			return nil, err
-		}
-		plan := &rebalance.Plan{ID: planID}
-		for _, part := range messagepb.FlattenRanges(partition) {
-			if part.Group != request.DestinationGroup {
-				plan.Moves = append(plan.Moves, rebalance.NewMove(part, part.Group, request.DestinationGroup))
-			}
-		}
-		return plan, nil
-	}
-	plan, err := planMoves()
-	if err != nil {
-		return err
-	}
-	if len(plan.Moves) == 0 && request.RequestId == "" {
-		return fmt.Errorf("group %d already owns every range of partition %q", request.DestinationGroup, request.Partition)
-	}
-	return in.applyPlan(plan, planMoves, request.Options, f.isDetached)
-}
-
 func describeMoveStart(move *bulkmoverpb.Move) string {
 	subject := fmt.Sprintf("partition %q", messagepb.GetPartitionName(move.Partition))
 	if move.Bounds != nil {
@@ -180,6 +159,8 @@ func describeMoveStart(move *bulkmoverpb.Move) string {
 
 type dryRunView struct {
 	moveView
+	estimate moveEstimate
+
 	DryRun                 bool     `json:"dry_run"`
 	EstimatedTransferBytes uint64   `json:"estimated_transfer_bytes"`
 	IsFullCopy             bool     `json:"full_copy"`
@@ -194,13 +175,24 @@ type dryRunView struct {
 }
 
 func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
-	history, err := in.client.Admin().ListMoves(in.ctx, &bulkmoverpb.ListMovesRequest{})
+	views, err := in.buildDryRunViews(move)
 	if err != nil {
 		return err
 	}
-	estimate := estimateMove(move, history.Moves)
-	view := dryRunView{
-		moveView: newMoveView(move), DryRun: true, EstimatedTransferBytes: move.EstimatedTransferBytes,
+	return in.printResult(views[0], views[0].addRows)
+}
+
+func (in *invocation) buildDryRunViews(moves ...*bulkmoverpb.Move) ([]dryRunView, error) {
+	history, err := in.client.Admin().ListMoves(in.ctx, &bulkmoverpb.ListMovesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return mapSlice(moves, func(move *bulkmoverpb.Move) dryRunView { return newDryRunView(move, estimateMove(move, history.Moves)) }), nil
+}
+
+func newDryRunView(move *bulkmoverpb.Move, estimate moveEstimate) dryRunView {
+	return dryRunView{
+		moveView: newMoveView(move), estimate: estimate, DryRun: true, EstimatedTransferBytes: move.EstimatedTransferBytes,
 		IsFullCopy:    move.IsFullCopy,
 		EstimatedRate: estimate.rate, EstimatedDurationMs: estimate.getDurationMs(move.EstimatedTransferBytes),
 		ConcurrentMoveIDs: append([]uint64{}, move.ConcurrentMoveIds...), WouldQueue: move.WouldQueue,
@@ -208,27 +200,28 @@ func (in *invocation) printDryRun(move *bulkmoverpb.Move) error {
 		WouldOverloadDestination: bulkmoverpb.ExceedsCPUCapacity(move.ProjectedDestinationCores,
 			move.DestinationCoreCount),
 	}
-	return in.printResult(view, func(table *textTable) {
-		if view.WouldOverloadDestination {
-			table.addLine(
-				"Dry run: the move can start, but group %d may lack the CPU capacity for the partition's traffic. "+
-					"Nothing was changed.", view.DestinationGroup)
-		} else {
-			table.addLine("Dry run: the move passes every check. Nothing was changed.")
-		}
-		table.addRow("Partition:", view.label)
-		table.addRow("Groups:", fmt.Sprintf("%d -> %d", view.SourceGroup, view.DestinationGroup))
-		table.addRow("Size:", formatByteCount(view.TotalBytes))
-		if view.ReversesMoveID != 0 {
-			table.addRow("To send:", view.describeTransfer())
-		}
-		table.addRow("Disk space:", fmt.Sprintf("%s required on each destination replica, %s available",
-			formatByteCount(view.RequiredDiskBytes), formatByteCount(view.AvailableDiskBytes)))
-		table.addRow("CPU:", fmt.Sprintf("the destination's leader would use about %.1f of its %d cores",
-			view.ProjectedDestinationCores, view.DestinationCoreCount))
-		table.addRow("Conflicts:", view.describeConflicts())
-		table.addRow("Estimated time:", estimate.formatDuration(move.EstimatedTransferBytes))
-	})
+}
+
+func (v dryRunView) addRows(table *textTable) {
+	if v.WouldOverloadDestination {
+		table.addLine(
+			"Dry run: the move can start, but group %d may lack the CPU capacity for the partition's traffic. "+
+				"Nothing was changed.", v.DestinationGroup)
+	} else {
+		table.addLine("Dry run: the move passes every check. Nothing was changed.")
+	}
+	table.addRow("Partition:", v.label)
+	table.addRow("Groups:", fmt.Sprintf("%d -> %d", v.SourceGroup, v.DestinationGroup))
+	table.addRow("Size:", formatByteCount(v.TotalBytes))
+	if v.ReversesMoveID != 0 {
+		table.addRow("To send:", v.describeTransfer())
+	}
+	table.addRow("Disk space:", fmt.Sprintf("%s required on each destination replica, %s available",
+		formatByteCount(v.RequiredDiskBytes), formatByteCount(v.AvailableDiskBytes)))
+	table.addRow("CPU:", fmt.Sprintf("the destination's leader would use about %.1f of its %d cores",
+		v.ProjectedDestinationCores, v.DestinationCoreCount))
+	table.addRow("Conflicts:", v.describeConflicts())
+	table.addRow("Estimated time:", v.estimate.formatDuration(v.EstimatedTransferBytes))
 }
 
 func (v dryRunView) describeTransfer() string {

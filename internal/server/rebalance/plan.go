@@ -140,6 +140,13 @@ func (p *Plan) checkFields() error {
 	return nil
 }
 
+// NewRequest is Move.NewRequest, with the request ID that planned has in this plan.
+func (p *Plan) NewRequest(planned Move, options *bulkmoverpb.MoveOptions) *bulkmoverpb.StartMoveRequest {
+	request := planned.NewRequest(options)
+	request.RequestId = p.ID + "/" + planned.Partition
+	return request
+}
+
 // Start checks every move of the plan with a dry run, and then starts them. A repeated call returns the
 // moves that an earlier one started. After an error it returns those that are started.
 func (p *Plan) Start(
@@ -155,8 +162,7 @@ func (p *Plan) Start(
 	}
 	requests := make([]*bulkmoverpb.StartMoveRequest, len(p.Moves))
 	for index, planned := range p.Moves {
-		requests[index] = planned.NewRequest(options)
-		requests[index].RequestId = p.ID + "/" + planned.Partition
+		requests[index] = p.NewRequest(planned, options)
 		check := proto.CloneOf(requests[index])
 		check.DryRun = true
 		checked, err := admin.StartMove(ctx, check)
