@@ -23,6 +23,8 @@ type partitionView struct {
 	Digest       string   `json:"digest"`
 	StoredBytes  uint64   `json:"stored_bytes"`
 	Load         loadView `json:"load"`
+	// IsDigestProvisional is set if Digest is empty, and KeyCount and LogicalBytes are estimates.
+	IsDigestProvisional bool `json:"is_digest_provisional,omitempty"`
 	// UnavailableReason is set in a list if only the name, creation ID, group and epoch are known.
 	UnavailableReason string `json:"unavailable_reason,omitempty"`
 	// AtomicPrefix is empty until it is declared.
@@ -32,12 +34,19 @@ type partitionView struct {
 	LastBackupUnixMs int64 `json:"last_backup_unix_ms,omitempty"`
 }
 
+func (v partitionView) formatDigest() string {
+	if v.IsDigestProvisional {
+		return "being computed; the sizes are estimates"
+	}
+	return v.Digest
+}
+
 func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
 	partition.ClearProvisionalDigest()
 	return partitionView{
 		Name: messagepb.GetPartitionName(partition.Name), CreationID: partition.CreationId, Group: partition.Group, Epoch: partition.Epoch,
 		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes,
-		Digest:      partition.Digest,
+		Digest: partition.Digest, IsDigestProvisional: partition.IsDigestProvisional,
 		StoredBytes: partition.StoredBytes, Load: newLoadView(partition.Load),
 		UnavailableReason: partition.UnavailableReason, LastBackupUnixMs: partition.LastBackupUnixMs,
 		AtomicPrefix: partition.AtomicPrefix.Format(), Ranges: mapSlice(messagepb.FlattenRanges(partition), newRangeView),
@@ -148,7 +157,7 @@ func runPartitionList(in *invocation) error {
 				continue
 			}
 			table.addRow(view.Name, view.formatGroups(), view.Epoch, view.Version, view.KeyCount,
-				formatByteCount(view.LogicalBytes), view.Digest)
+				formatByteCount(view.LogicalBytes), view.formatDigest())
 		}
 	})
 }
@@ -167,7 +176,7 @@ func runPartitionShow(in *invocation) error {
 		table.addRow("Keys:", view.KeyCount)
 		table.addRow("Size:",
 			fmt.Sprintf("%s (%s on disk)", formatByteCount(view.LogicalBytes), formatByteCount(view.StoredBytes)))
-		table.addRow("Digest:", view.Digest)
+		table.addRow("Digest:", view.formatDigest())
 		table.addRow("Load:",
 			fmt.Sprintf("%.0f reads/s, %.0f writes/s", view.Load.ReadsPerSecond, view.Load.WritesPerSecond))
 		if view.AtomicPrefix != "" {
