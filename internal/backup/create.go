@@ -280,6 +280,9 @@ func (c *creation) copyRange(ctx context.Context, described *bulkmoverpb.Partiti
 		c.reportFullCopy(described, err.Error())
 		c.replaceRanges(bounds)
 		return err
+	case errors.Is(err, errOutrun):
+		c.replaceRanges(bounds) // A new copy is smaller than the changes that this one lacks.
+		return rejectedError{err}
 	case errors.Is(err, errOwnerChanged):
 		return err
 	case err != nil:

@@ -120,7 +120,16 @@ func (b *rangeBackup) copyFiles(ctx context.Context, minIndex uint64) (*clusterp
 	copying := newRangeCopy(calls, b.name, b.backedUp, repository.GetCoverage(b.backedUp))
 	copying.members, copying.minIndex = b.group.ListAddresses(), minIndex
 	copying.session.MaxBytesPerSecond = b.options.MaxBytesPerSecond
-	copying.onAccept = func(item *transfer.Item) { b.recordItem(item, copying.state.Move) }
+	var convergence convergenceCheck
+	copying.onAccept = func(item *transfer.Item) {
+		if b.recordItem(item, copying.state.Move); item.IsChunk() || !copying.isCovered() {
+			return
+		}
+		chunkBytes, _ := repository.SumFileBytes(b.backedUp)
+		if convergence.recordBatch(copying.state.Move, item.Transfer.Changes.File.GetSize(), max(chunkBytes, minDivergingBytes)) {
+			b.fail(errOutrun)
+		}
+	}
 	var stalls stallDetector
 	_ = transfer.Run(ctx, calls, b.executeCall, func() bool {
 		isDone := copying.step(max(maxBufferedChunks/int(b.copyingRangeCount.Load()), minBufferedChunks), b.options.MaxChunkBytes)

@@ -82,11 +82,6 @@ func (c *Cluster) Restore(
 	if err := options.CheckClusterVersion(c.status.Load().ClusterVersion); err != nil {
 		return nil, err
 	}
-	reader, err := repository.OpenReader(ctx, source, manifest)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
 	summary := repository.GetSummary(manifest)
 	chunkBytes, changeBytes := repository.SumFileBytes(manifest.Ranges...)
 	begun, err := c.admin.BeginRestore(ctx, &bulkmoverpb.BeginRestoreRequest{
@@ -100,9 +95,9 @@ func (c *Cluster) Restore(
 		return nil, err
 	}
 	begun.Group = cmp.Or(begun.Group, options.Group) // The release of cluster version 5 omits it.
-	running := &restore{Cluster: c, options: options, reader: reader}
+	running := &restore{Cluster: c, options: options}
 	running.latest.Store(begun)
-	if err = running.copyChunks(ctx, summary.LogicalBytes); err == nil {
+	if err = running.copyChunks(ctx, source, manifest); err == nil {
 		err = running.commit(ctx)
 	}
 	switch {
@@ -153,12 +148,19 @@ func (r *restore) runRenewals(ctx context.Context) {
 }
 
 // copyChunks returns nil once a majority of the group has every key range.
-func (r *restore) copyChunks(ctx context.Context, totalBytes uint64) error {
+func (r *restore) copyChunks(ctx context.Context, source location.Location, manifest *repository.Manifest) error {
 	var renewals sync.WaitGroup
 	defer renewals.Wait()
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	renewals.Go(func() { r.runRenewals(ctx) })
+	// The sort of the backup's changes can outlast the resume timeout, so it needs the renewals too.
+	var err error
+	if r.reader, err = repository.OpenReader(ctx, source, manifest); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer r.reader.Close()
+	totalBytes := repository.GetSummary(manifest).LogicalBytes
 	calls := transfer.NewCalls(time.Now())
 	spec := &clusterpb.MoveSpec{
 		Id: r.latest.Load().Id, Partition: r.options.Name, Destination: &clusterpb.GroupAddress{Id: r.latest.Load().Group},

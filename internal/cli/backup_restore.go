@@ -70,9 +70,12 @@ The backup is that of the partition with the same name, or of the only one in LO
 	return cmd
 }
 
-// selectBackedUpPartition returns name if that partition has a backup in source, or "" if at most one other has.
+// selectBackedUpPartition returns name if that partition has a backup in source, even a partial one, or "" if at most one other has.
 func (in *invocation) selectBackedUpPartition(source location.Location, name string) (string, error) {
 	if entries, err := repository.ListBackups(in.ctx, source, name); err != nil || len(entries) > 0 {
+		return name, err
+	}
+	if isPartial, err := repository.HasPartialBackup(in.ctx, source, name); err != nil || isPartial {
 		return name, err
 	}
 	entries, err := repository.ListBackups(in.ctx, source, "")

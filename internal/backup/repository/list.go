@@ -28,6 +28,16 @@ func ListBackups(ctx context.Context, target location.Location, partition string
 	return listEntriesTwice(ctx, target, partition, finishedDirectory)
 }
 
+// HasPartialBackup reports whether target has a checkpoint or a file of partition, which an interrupted backup or copy leaves.
+func HasPartialBackup(ctx context.Context, target location.Location, partition string) (bool, error) {
+	checkpoints, err := listEntries(ctx, target, unfinishedDirectory, partition)
+	if err != nil || len(checkpoints) > 0 {
+		return err == nil, err
+	}
+	sizes, err := listFileSizes(ctx, target, partition)
+	return len(sizes) > 0, err
+}
+
 func compareEntries(a, b Entry) int { return strings.Compare(a.Name, b.Name) }
 
 func listEntries(ctx context.Context, target location.Location, directory, partition string) (entries []Entry, _ error) {
