@@ -4,10 +4,12 @@
 
 **Cause.** A change batch has the newest values of its keys, so the files are one version only once a batch reaches the latest write. Nothing ended the chase.
 
-**Fix.** The backup fails with that cause once two passes over the backlog have each shrunk it by less than a tenth, and have written more than
+**Fix.** The backup fails with that cause once two passes over the backlog have not taken it a tenth below its lowest value, and have written more than
 a full copy and 32 MiB. Its checkpoint drops the range, so the next run starts anew. A limit on the changes' size alone would also end a long
 backlog that converges, and exceeding `--max-rate` would break its promise.
 
+The first attempt compared each pass with the previous one, and failed one of three runs: the backlog fluctuated between 52 and 66 entries, and each dip counted as progress.
+
 **Cost.** A backup whose rate is within about a tenth of the write rate fails, although it could have ended much later.
 
-**Test.** `TestBackupEndsOnlyIfItsWritesOutrunIt`, of the decision alone.
+**Tests.** `TestBackupEndsOnlyIfItsWritesOutrunIt` and `TestFluctuatingBacklogIsNoConvergence`, of the decision alone.

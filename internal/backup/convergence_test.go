@@ -25,3 +25,14 @@ func TestBackupEndsOnlyIfItsWritesOutrunIt(t *testing.T) {
 		}
 	}
 }
+
+func TestFluctuatingBacklogIsNoConvergence(t *testing.T) {
+	var check convergenceCheck
+	for batchIndex := range uint64(20) {
+		checkpoint := &clusterpb.Checkpoint{ChangesThrough: 100 * batchIndex, MaxExportIndex: 100*batchIndex + 50 + 20*(batchIndex%2)}
+		if check.recordBatch(checkpoint, 100, 1000) {
+			return
+		}
+	}
+	t.Error("20 batches of 100 bytes did not end the backup of a range of 1,000 bytes")
+}

@@ -90,7 +90,9 @@ func (c *Cluster) Create(ctx context.Context, partition string, target location.
 		return nil, err
 	}
 	running.setRanges(base.Ranges)
-	if err := running.copyWithCheckpoints(ctx); err != nil {
+	if err := running.copyWithCheckpoints(ctx); errors.Is(err, errOutrun) {
+		return nil, fmt.Errorf("the backup of partition %q cannot end: %w", partition, err)
+	} else if err != nil {
 		return nil, &InterruptedError{err}
 	}
 	manifest, err := running.run.Finish(ctx, running.atomicPrefix, running.ranges)
