@@ -33,6 +33,7 @@ var methodKinds = map[string]callKind{
 	bulkmoverpb.KV_Batch_FullMethodName:            kindIdentifiedWrite,
 	bulkmoverpb.KV_ConditionalBatch_FullMethodName: kindIdentifiedWrite,
 	bulkmoverpb.KV_AdvanceFence_FullMethodName:     kindIdempotentWrite,
+	bulkmoverpb.KV_RedirectWriteID_FullMethodName:  kindIdempotentWrite,
 
 	bulkmoverpb.Directory_Lookup_FullMethodName:          kindRead,
 	bulkmoverpb.Directory_ListRanges_FullMethodName:      kindRead,

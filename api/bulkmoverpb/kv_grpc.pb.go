@@ -28,6 +28,7 @@ const (
 	KV_ConditionalBatch_FullMethodName = "/bulkmover.v1.KV/ConditionalBatch"
 	KV_AdvanceFence_FullMethodName     = "/bulkmover.v1.KV/AdvanceFence"
 	KV_GetWritePosition_FullMethodName = "/bulkmover.v1.KV/GetWritePosition"
+	KV_RedirectWriteID_FullMethodName  = "/bulkmover.v1.KV/RedirectWriteID"
 	KV_Scan_FullMethodName             = "/bulkmover.v1.KV/Scan"
 	KV_OpenSnapshot_FullMethodName     = "/bulkmover.v1.KV/OpenSnapshot"
 	KV_ScanSnapshot_FullMethodName     = "/bulkmover.v1.KV/ScanSnapshot"
@@ -61,6 +62,9 @@ type KVClient interface {
 	AdvanceFence(ctx context.Context, in *AdvanceFenceRequest, opts ...grpc.CallOption) (*AdvanceFenceResponse, error)
 	// GetWritePosition returns the position for a WriteID. The response to each write has it too.
 	GetWritePosition(ctx context.Context, in *GetWritePositionRequest, opts ...grpc.CallOption) (*GetWritePositionResponse, error)
+	// RedirectWriteID is for nodes, and needs cluster version 6. It asks the range that has issued a WriteID's position for
+	// that ID's result. If there is none, the range records that another range decides it. It may be repeated.
+	RedirectWriteID(ctx context.Context, in *RedirectWriteIDRequest, opts ...grpc.CallOption) (*RedirectWriteIDResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// OpenSnapshot is one read of a whole partition or range, whose records ScanSnapshot then returns. One replica holds the
@@ -178,6 +182,16 @@ func (c *kVClient) GetWritePosition(ctx context.Context, in *GetWritePositionReq
 	return out, nil
 }
 
+func (c *kVClient) RedirectWriteID(ctx context.Context, in *RedirectWriteIDRequest, opts ...grpc.CallOption) (*RedirectWriteIDResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RedirectWriteIDResponse)
+	err := c.cc.Invoke(ctx, KV_RedirectWriteID_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanResponse)
@@ -266,6 +280,9 @@ type KVServer interface {
 	AdvanceFence(context.Context, *AdvanceFenceRequest) (*AdvanceFenceResponse, error)
 	// GetWritePosition returns the position for a WriteID. The response to each write has it too.
 	GetWritePosition(context.Context, *GetWritePositionRequest) (*GetWritePositionResponse, error)
+	// RedirectWriteID is for nodes, and needs cluster version 6. It asks the range that has issued a WriteID's position for
+	// that ID's result. If there is none, the range records that another range decides it. It may be repeated.
+	RedirectWriteID(context.Context, *RedirectWriteIDRequest) (*RedirectWriteIDResponse, error)
 	// Scan returns one page of records in key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// OpenSnapshot is one read of a whole partition or range, whose records ScanSnapshot then returns. One replica holds the
@@ -319,6 +336,9 @@ func (UnimplementedKVServer) AdvanceFence(context.Context, *AdvanceFenceRequest)
 }
 func (UnimplementedKVServer) GetWritePosition(context.Context, *GetWritePositionRequest) (*GetWritePositionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetWritePosition not implemented")
+}
+func (UnimplementedKVServer) RedirectWriteID(context.Context, *RedirectWriteIDRequest) (*RedirectWriteIDResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RedirectWriteID not implemented")
 }
 func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
@@ -521,6 +541,24 @@ func _KV_GetWritePosition_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_RedirectWriteID_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RedirectWriteIDRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).RedirectWriteID(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_RedirectWriteID_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).RedirectWriteID(ctx, req.(*RedirectWriteIDRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanRequest)
 	if err := dec(in); err != nil {
@@ -660,6 +698,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetWritePosition",
 			Handler:    _KV_GetWritePosition_Handler,
+		},
+		{
+			MethodName: "RedirectWriteID",
+			Handler:    _KV_RedirectWriteID_Handler,
 		},
 		{
 			MethodName: "Scan",

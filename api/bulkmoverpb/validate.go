@@ -47,6 +47,8 @@ func ValidateRequest(request any) (partition string, err error) {
 		if limit := MaxFenceHold.Milliseconds(); int64(request.GetHoldMs()) > limit {
 			err = NewInvalid("hold_ms is %d; the limit is %d", request.GetHoldMs(), limit)
 		}
+	case *RedirectWriteIDRequest:
+		partition = request.GetPartition()
 	case *GetWritePositionRequest:
 		partition = request.GetPartition()
 	case *CreatePartitionRequest:

@@ -1149,8 +1149,11 @@ type Write struct {
 	BatchConditions []*Write_Condition `protobuf:"bytes,400,rep,name=batch_conditions,json=batchConditions,proto3" json:"batch_conditions,omitempty"`
 	// The keys may have different atomic prefixes. It needs cluster version 5.
 	AllowsAnyPrefixes bool `protobuf:"varint,310,opt,name=allows_any_prefixes,json=allowsAnyPrefixes,proto3" json:"allows_any_prefixes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With id and without mutations. Unless id has a result, this value becomes it: the host's reference to another ID, which
+	// decides the write. It is below 2^62, and needs cluster version 6.
+	Redirect      uint64 `protobuf:"varint,700,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -1244,6 +1247,13 @@ func (x *Write) GetAllowsAnyPrefixes() bool {
 		return x.AllowsAnyPrefixes
 	}
 	return false
+}
+
+func (x *Write) GetRedirect() uint64 {
+	if x != nil {
+		return x.Redirect
+	}
+	return 0
 }
 
 type Write_Condition struct {
@@ -1405,7 +1415,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\amove_id\x18\t \x01(\x04R\x06moveId\"|\n" +
 	"\bTransfer\x123\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x1b.bulkmover.cluster.v1.ChunkR\x06chunks\x12;\n" +
-	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xa3\x04\n" +
+	"\achanges\x18\x02 \x01(\v2!.bulkmover.cluster.v1.ChangeBatchR\achanges\"\xc0\x04\n" +
 	"\x05Write\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x124\n" +
 	"\tmutations\x18\x02 \x03(\v2\x16.bulkmover.v1.MutationR\tmutations\x12C\n" +
@@ -1415,7 +1425,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0fgeneration_size\x18\x06 \x01(\rR\x0egenerationSize\x12(\n" +
 	"\x10is_result_lookup\x18\a \x01(\bR\x0eisResultLookup\x12Q\n" +
 	"\x10batch_conditions\x18\x90\x03 \x03(\v2%.bulkmover.cluster.v1.Write.ConditionR\x0fbatchConditions\x12/\n" +
-	"\x13allows_any_prefixes\x18\xb6\x02 \x01(\bR\x11allowsAnyPrefixes\x1am\n" +
+	"\x13allows_any_prefixes\x18\xb6\x02 \x01(\bR\x11allowsAnyPrefixes\x12\x1b\n" +
+	"\bredirect\x18\xbc\x05 \x01(\x04R\bredirect\x1am\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eexpected_value\x18\x02 \x01(\fR\rexpectedValue\x12'\n" +

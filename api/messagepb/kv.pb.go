@@ -88,7 +88,7 @@ func (x CallBatch_Call_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CallBatch_Call_Method.Descriptor instead.
 func (CallBatch_Call_Method) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27, 0, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{29, 0, 0}
 }
 
 type Refusal_Reason int32
@@ -167,7 +167,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{29, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Record struct {
@@ -284,9 +284,10 @@ func (x *Mutation) GetDelete() bool {
 }
 
 // WriteID makes a write apply at most once, however often it is sent and whichever group owns the partition.
-// A repeated write returns the first one's result. Its position and nonce must be the same in every attempt.
+// A repeated write returns the first one's result, from cluster version 6 also if its keys are in another range. Its
+// position and nonce must be the same in every attempt.
 //
-// A partition keeps the results of at least its latest 131,072 writes that had an ID. An ID that is older than
+// A range keeps the results of at least its latest 131,072 writes that had an ID, until a merge. An ID that is older than
 // its kept results never applies. It fails with OUT_OF_RANGE and no Refusal: an earlier attempt may have applied.
 type WriteID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -352,6 +353,130 @@ func (x *WriteID) GetIsFirstAttempt() bool {
 	return false
 }
 
+type RedirectWriteIDRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the range that has issued the position of write_id.
+	Partition string   `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	WriteId   *WriteID `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// A recent position of the range that is to decide the write.
+	WritePosition uint64 `protobuf:"varint,3,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedirectWriteIDRequest) Reset() {
+	*x = RedirectWriteIDRequest{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedirectWriteIDRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedirectWriteIDRequest) ProtoMessage() {}
+
+func (x *RedirectWriteIDRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedirectWriteIDRequest.ProtoReflect.Descriptor instead.
+func (*RedirectWriteIDRequest) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RedirectWriteIDRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *RedirectWriteIDRequest) GetWriteId() *WriteID {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+func (x *RedirectWriteIDRequest) GetWritePosition() uint64 {
+	if x != nil {
+		return x.WritePosition
+	}
+	return 0
+}
+
+type RedirectWriteIDResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless it is 0, the position of this redirect or of an earlier one. The other fields are then unset.
+	WritePosition uint64 `protobuf:"varint,1,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
+	// The result of the write.
+	Applied       bool   `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedirectWriteIDResponse) Reset() {
+	*x = RedirectWriteIDResponse{}
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedirectWriteIDResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedirectWriteIDResponse) ProtoMessage() {}
+
+func (x *RedirectWriteIDResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedirectWriteIDResponse.ProtoReflect.Descriptor instead.
+func (*RedirectWriteIDResponse) Descriptor() ([]byte, []int) {
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RedirectWriteIDResponse) GetWritePosition() uint64 {
+	if x != nil {
+		return x.WritePosition
+	}
+	return 0
+}
+
+func (x *RedirectWriteIDResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *RedirectWriteIDResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type GetWritePositionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -361,7 +486,7 @@ type GetWritePositionRequest struct {
 
 func (x *GetWritePositionRequest) Reset() {
 	*x = GetWritePositionRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +498,7 @@ func (x *GetWritePositionRequest) String() string {
 func (*GetWritePositionRequest) ProtoMessage() {}
 
 func (x *GetWritePositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[3]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +511,7 @@ func (x *GetWritePositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWritePositionRequest.ProtoReflect.Descriptor instead.
 func (*GetWritePositionRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{3}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetWritePositionRequest) GetPartition() string {
@@ -407,7 +532,7 @@ type GetWritePositionResponse struct {
 
 func (x *GetWritePositionResponse) Reset() {
 	*x = GetWritePositionResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +544,7 @@ func (x *GetWritePositionResponse) String() string {
 func (*GetWritePositionResponse) ProtoMessage() {}
 
 func (x *GetWritePositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[4]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +557,7 @@ func (x *GetWritePositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWritePositionResponse.ProtoReflect.Descriptor instead.
 func (*GetWritePositionResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{4}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetWritePositionResponse) GetWritePosition() uint64 {
@@ -461,7 +586,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +598,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[5]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +611,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{5}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetRequest) GetPartition() string {
@@ -522,7 +647,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +659,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[6]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +672,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{6}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -587,7 +712,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +724,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[7]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +737,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{7}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MultiGetRequest) GetPartition() string {
@@ -666,7 +791,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +803,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[8]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +816,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{8}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MultiGetResponse) GetResults() []*GetResponse {
@@ -734,7 +859,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +871,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[9]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +884,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutRequest) GetPartition() string {
@@ -801,7 +926,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +938,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[10]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +951,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteRequest) GetPartition() string {
@@ -866,7 +991,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1003,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[11]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1016,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchRequest) GetPartition() string {
@@ -942,7 +1067,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1079,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[12]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1092,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -1004,7 +1129,7 @@ type ConditionalBatchRequest struct {
 
 func (x *ConditionalBatchRequest) Reset() {
 	*x = ConditionalBatchRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1141,7 @@ func (x *ConditionalBatchRequest) String() string {
 func (*ConditionalBatchRequest) ProtoMessage() {}
 
 func (x *ConditionalBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[13]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1154,7 @@ func (x *ConditionalBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalBatchRequest.ProtoReflect.Descriptor instead.
 func (*ConditionalBatchRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConditionalBatchRequest) GetPartition() string {
@@ -1075,7 +1200,7 @@ type ConditionalBatchResponse struct {
 
 func (x *ConditionalBatchResponse) Reset() {
 	*x = ConditionalBatchResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1212,7 @@ func (x *ConditionalBatchResponse) String() string {
 func (*ConditionalBatchResponse) ProtoMessage() {}
 
 func (x *ConditionalBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[14]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1225,7 @@ func (x *ConditionalBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalBatchResponse.ProtoReflect.Descriptor instead.
 func (*ConditionalBatchResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConditionalBatchResponse) GetApplied() bool {
@@ -1148,7 +1273,7 @@ type AdvanceFenceRequest struct {
 
 func (x *AdvanceFenceRequest) Reset() {
 	*x = AdvanceFenceRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1285,7 @@ func (x *AdvanceFenceRequest) String() string {
 func (*AdvanceFenceRequest) ProtoMessage() {}
 
 func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[15]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1298,7 @@ func (x *AdvanceFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFenceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceFenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdvanceFenceRequest) GetPartition() string {
@@ -1216,7 +1341,7 @@ type AdvanceFenceResponse struct {
 
 func (x *AdvanceFenceResponse) Reset() {
 	*x = AdvanceFenceResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1353,7 @@ func (x *AdvanceFenceResponse) String() string {
 func (*AdvanceFenceResponse) ProtoMessage() {}
 
 func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[16]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1366,7 @@ func (x *AdvanceFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceFenceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceFenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdvanceFenceResponse) GetFence() []byte {
@@ -1275,7 +1400,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1412,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[17]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1425,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
@@ -1346,7 +1471,7 @@ type CompareAndSwapRequest struct {
 
 func (x *CompareAndSwapRequest) Reset() {
 	*x = CompareAndSwapRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1483,7 @@ func (x *CompareAndSwapRequest) String() string {
 func (*CompareAndSwapRequest) ProtoMessage() {}
 
 func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[18]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1496,7 @@ func (x *CompareAndSwapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CompareAndSwapRequest) GetPartition() string {
@@ -1430,7 +1555,7 @@ type CompareAndSwapResponse struct {
 
 func (x *CompareAndSwapResponse) Reset() {
 	*x = CompareAndSwapResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1567,7 @@ func (x *CompareAndSwapResponse) String() string {
 func (*CompareAndSwapResponse) ProtoMessage() {}
 
 func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[19]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1580,7 @@ func (x *CompareAndSwapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSwapResponse.ProtoReflect.Descriptor instead.
 func (*CompareAndSwapResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CompareAndSwapResponse) GetSwapped() bool {
@@ -1503,7 +1628,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1640,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[20]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1653,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRequest) GetPartition() string {
@@ -1587,7 +1712,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1724,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[21]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1737,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanResponse) GetRecords() []*Record {
@@ -1656,7 +1781,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1793,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[22]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1806,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenSnapshotRequest) GetPartition() string {
@@ -1722,7 +1847,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1859,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[23]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1872,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshotToken() []byte {
@@ -1795,7 +1920,7 @@ type ScanSnapshotRequest struct {
 
 func (x *ScanSnapshotRequest) Reset() {
 	*x = ScanSnapshotRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1932,7 @@ func (x *ScanSnapshotRequest) String() string {
 func (*ScanSnapshotRequest) ProtoMessage() {}
 
 func (x *ScanSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[24]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1945,7 @@ func (x *ScanSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ScanSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScanSnapshotRequest) GetSnapshotToken() []byte {
@@ -1847,7 +1972,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1984,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[25]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1997,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotRequest) GetPartition() string {
@@ -1897,7 +2022,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2034,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[26]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2047,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 type CallBatch struct {
@@ -1937,7 +2062,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2074,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[27]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2087,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CallBatch) GetTimeoutMs() uint32 {
@@ -1988,7 +2113,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2125,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[28]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2138,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{28}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResultBatch) GetResults() []*ResultBatch_Result {
@@ -2053,7 +2178,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2190,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[29]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2203,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{29}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -2179,7 +2304,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2316,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[30]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2329,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{30}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -2269,7 +2394,7 @@ type CallBatch_Call struct {
 
 func (x *CallBatch_Call) Reset() {
 	*x = CallBatch_Call{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2406,7 @@ func (x *CallBatch_Call) String() string {
 func (*CallBatch_Call) ProtoMessage() {}
 
 func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[31]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2419,7 @@ func (x *CallBatch_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch_Call.ProtoReflect.Descriptor instead.
 func (*CallBatch_Call) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{27, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *CallBatch_Call) GetId() uint64 {
@@ -2335,7 +2460,7 @@ type ResultBatch_Result struct {
 
 func (x *ResultBatch_Result) Reset() {
 	*x = ResultBatch_Result{}
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2472,7 @@ func (x *ResultBatch_Result) String() string {
 func (*ResultBatch_Result) ProtoMessage() {}
 
 func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_kv_proto_msgTypes[32]
+	mi := &file_bulkmoverpb_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2485,7 @@ func (x *ResultBatch_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch_Result.ProtoReflect.Descriptor instead.
 func (*ResultBatch_Result) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{28, 0}
+	return file_bulkmoverpb_kv_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *ResultBatch_Result) GetId() uint64 {
@@ -2406,7 +2531,15 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\aWriteID\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12(\n" +
-	"\x10is_first_attempt\x18\x03 \x01(\bR\x0eisFirstAttempt\"7\n" +
+	"\x10is_first_attempt\x18\x03 \x01(\bR\x0eisFirstAttempt\"\x8f\x01\n" +
+	"\x16RedirectWriteIDRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x120\n" +
+	"\bwrite_id\x18\x02 \x01(\v2\x15.bulkmover.v1.WriteIDR\awriteId\x12%\n" +
+	"\x0ewrite_position\x18\x03 \x01(\x04R\rwritePosition\"t\n" +
+	"\x17RedirectWriteIDResponse\x12%\n" +
+	"\x0ewrite_position\x18\x01 \x01(\x04R\rwritePosition\x12\x18\n" +
+	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"7\n" +
 	"\x17GetWritePositionRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"u\n" +
 	"\x18GetWritePositionResponse\x12%\n" +
@@ -2584,7 +2717,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\vrange_count\x18\xd4\x02 \x01(\rR\n" +
 	"rangeCount\x12 \n" +
 	"\vcreation_id\x18\xbc\x05 \x01(\x04R\n" +
-	"creationId2\x95\t\n" +
+	"creationId2\xf5\t\n" +
 	"\x02KV\x12:\n" +
 	"\x03Get\x12\x18.bulkmover.v1.GetRequest\x1a\x19.bulkmover.v1.GetResponse\x12I\n" +
 	"\bMultiGet\x12\x1d.bulkmover.v1.MultiGetRequest\x1a\x1e.bulkmover.v1.MultiGetResponse\x12<\n" +
@@ -2594,7 +2727,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x05Batch\x12\x1a.bulkmover.v1.BatchRequest\x1a\x1b.bulkmover.v1.WriteResponse\x12a\n" +
 	"\x10ConditionalBatch\x12%.bulkmover.v1.ConditionalBatchRequest\x1a&.bulkmover.v1.ConditionalBatchResponse\x12U\n" +
 	"\fAdvanceFence\x12!.bulkmover.v1.AdvanceFenceRequest\x1a\".bulkmover.v1.AdvanceFenceResponse\x12a\n" +
-	"\x10GetWritePosition\x12%.bulkmover.v1.GetWritePositionRequest\x1a&.bulkmover.v1.GetWritePositionResponse\x12=\n" +
+	"\x10GetWritePosition\x12%.bulkmover.v1.GetWritePositionRequest\x1a&.bulkmover.v1.GetWritePositionResponse\x12^\n" +
+	"\x0fRedirectWriteID\x12$.bulkmover.v1.RedirectWriteIDRequest\x1a%.bulkmover.v1.RedirectWriteIDResponse\x12=\n" +
 	"\x04Scan\x12\x19.bulkmover.v1.ScanRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12U\n" +
 	"\fOpenSnapshot\x12!.bulkmover.v1.OpenSnapshotRequest\x1a\".bulkmover.v1.OpenSnapshotResponse\x12M\n" +
 	"\fScanSnapshot\x12!.bulkmover.v1.ScanSnapshotRequest\x1a\x1a.bulkmover.v1.ScanResponse\x12N\n" +
@@ -2615,104 +2749,109 @@ func file_bulkmoverpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_bulkmoverpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_bulkmoverpb_kv_proto_goTypes = []any{
 	(CallBatch_Call_Method)(0),       // 0: bulkmover.v1.CallBatch.Call.Method
 	(Refusal_Reason)(0),              // 1: bulkmover.v1.Refusal.Reason
 	(*Record)(nil),                   // 2: bulkmover.v1.Record
 	(*Mutation)(nil),                 // 3: bulkmover.v1.Mutation
 	(*WriteID)(nil),                  // 4: bulkmover.v1.WriteID
-	(*GetWritePositionRequest)(nil),  // 5: bulkmover.v1.GetWritePositionRequest
-	(*GetWritePositionResponse)(nil), // 6: bulkmover.v1.GetWritePositionResponse
-	(*GetRequest)(nil),               // 7: bulkmover.v1.GetRequest
-	(*GetResponse)(nil),              // 8: bulkmover.v1.GetResponse
-	(*MultiGetRequest)(nil),          // 9: bulkmover.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),         // 10: bulkmover.v1.MultiGetResponse
-	(*PutRequest)(nil),               // 11: bulkmover.v1.PutRequest
-	(*DeleteRequest)(nil),            // 12: bulkmover.v1.DeleteRequest
-	(*BatchRequest)(nil),             // 13: bulkmover.v1.BatchRequest
-	(*Condition)(nil),                // 14: bulkmover.v1.Condition
-	(*ConditionalBatchRequest)(nil),  // 15: bulkmover.v1.ConditionalBatchRequest
-	(*ConditionalBatchResponse)(nil), // 16: bulkmover.v1.ConditionalBatchResponse
-	(*AdvanceFenceRequest)(nil),      // 17: bulkmover.v1.AdvanceFenceRequest
-	(*AdvanceFenceResponse)(nil),     // 18: bulkmover.v1.AdvanceFenceResponse
-	(*WriteResponse)(nil),            // 19: bulkmover.v1.WriteResponse
-	(*CompareAndSwapRequest)(nil),    // 20: bulkmover.v1.CompareAndSwapRequest
-	(*CompareAndSwapResponse)(nil),   // 21: bulkmover.v1.CompareAndSwapResponse
-	(*ScanRequest)(nil),              // 22: bulkmover.v1.ScanRequest
-	(*ScanResponse)(nil),             // 23: bulkmover.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),      // 24: bulkmover.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),     // 25: bulkmover.v1.OpenSnapshotResponse
-	(*ScanSnapshotRequest)(nil),      // 26: bulkmover.v1.ScanSnapshotRequest
-	(*SnapshotRequest)(nil),          // 27: bulkmover.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),         // 28: bulkmover.v1.SnapshotResponse
-	(*CallBatch)(nil),                // 29: bulkmover.v1.CallBatch
-	(*ResultBatch)(nil),              // 30: bulkmover.v1.ResultBatch
-	(*Refusal)(nil),                  // 31: bulkmover.v1.Refusal
-	(*Route)(nil),                    // 32: bulkmover.v1.Route
-	(*CallBatch_Call)(nil),           // 33: bulkmover.v1.CallBatch.Call
-	(*ResultBatch_Result)(nil),       // 34: bulkmover.v1.ResultBatch.Result
-	(*RangeBounds)(nil),              // 35: bulkmover.v1.RangeBounds
+	(*RedirectWriteIDRequest)(nil),   // 5: bulkmover.v1.RedirectWriteIDRequest
+	(*RedirectWriteIDResponse)(nil),  // 6: bulkmover.v1.RedirectWriteIDResponse
+	(*GetWritePositionRequest)(nil),  // 7: bulkmover.v1.GetWritePositionRequest
+	(*GetWritePositionResponse)(nil), // 8: bulkmover.v1.GetWritePositionResponse
+	(*GetRequest)(nil),               // 9: bulkmover.v1.GetRequest
+	(*GetResponse)(nil),              // 10: bulkmover.v1.GetResponse
+	(*MultiGetRequest)(nil),          // 11: bulkmover.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),         // 12: bulkmover.v1.MultiGetResponse
+	(*PutRequest)(nil),               // 13: bulkmover.v1.PutRequest
+	(*DeleteRequest)(nil),            // 14: bulkmover.v1.DeleteRequest
+	(*BatchRequest)(nil),             // 15: bulkmover.v1.BatchRequest
+	(*Condition)(nil),                // 16: bulkmover.v1.Condition
+	(*ConditionalBatchRequest)(nil),  // 17: bulkmover.v1.ConditionalBatchRequest
+	(*ConditionalBatchResponse)(nil), // 18: bulkmover.v1.ConditionalBatchResponse
+	(*AdvanceFenceRequest)(nil),      // 19: bulkmover.v1.AdvanceFenceRequest
+	(*AdvanceFenceResponse)(nil),     // 20: bulkmover.v1.AdvanceFenceResponse
+	(*WriteResponse)(nil),            // 21: bulkmover.v1.WriteResponse
+	(*CompareAndSwapRequest)(nil),    // 22: bulkmover.v1.CompareAndSwapRequest
+	(*CompareAndSwapResponse)(nil),   // 23: bulkmover.v1.CompareAndSwapResponse
+	(*ScanRequest)(nil),              // 24: bulkmover.v1.ScanRequest
+	(*ScanResponse)(nil),             // 25: bulkmover.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),      // 26: bulkmover.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),     // 27: bulkmover.v1.OpenSnapshotResponse
+	(*ScanSnapshotRequest)(nil),      // 28: bulkmover.v1.ScanSnapshotRequest
+	(*SnapshotRequest)(nil),          // 29: bulkmover.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),         // 30: bulkmover.v1.SnapshotResponse
+	(*CallBatch)(nil),                // 31: bulkmover.v1.CallBatch
+	(*ResultBatch)(nil),              // 32: bulkmover.v1.ResultBatch
+	(*Refusal)(nil),                  // 33: bulkmover.v1.Refusal
+	(*Route)(nil),                    // 34: bulkmover.v1.Route
+	(*CallBatch_Call)(nil),           // 35: bulkmover.v1.CallBatch.Call
+	(*ResultBatch_Result)(nil),       // 36: bulkmover.v1.ResultBatch.Result
+	(*RangeBounds)(nil),              // 37: bulkmover.v1.RangeBounds
 }
 var file_bulkmoverpb_kv_proto_depIdxs = []int32{
-	35, // 0: bulkmover.v1.GetWritePositionResponse.bounds:type_name -> bulkmover.v1.RangeBounds
-	8,  // 1: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
-	4,  // 2: bulkmover.v1.PutRequest.write_id:type_name -> bulkmover.v1.WriteID
-	4,  // 3: bulkmover.v1.DeleteRequest.write_id:type_name -> bulkmover.v1.WriteID
-	3,  // 4: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
-	4,  // 5: bulkmover.v1.BatchRequest.write_id:type_name -> bulkmover.v1.WriteID
-	3,  // 6: bulkmover.v1.ConditionalBatchRequest.mutations:type_name -> bulkmover.v1.Mutation
-	14, // 7: bulkmover.v1.ConditionalBatchRequest.conditions:type_name -> bulkmover.v1.Condition
-	4,  // 8: bulkmover.v1.ConditionalBatchRequest.write_id:type_name -> bulkmover.v1.WriteID
-	35, // 9: bulkmover.v1.ConditionalBatchResponse.bounds:type_name -> bulkmover.v1.RangeBounds
-	35, // 10: bulkmover.v1.AdvanceFenceResponse.bounds:type_name -> bulkmover.v1.RangeBounds
-	35, // 11: bulkmover.v1.WriteResponse.bounds:type_name -> bulkmover.v1.RangeBounds
-	4,  // 12: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
-	35, // 13: bulkmover.v1.CompareAndSwapResponse.bounds:type_name -> bulkmover.v1.RangeBounds
-	2,  // 14: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
-	35, // 15: bulkmover.v1.OpenSnapshotResponse.bounds:type_name -> bulkmover.v1.RangeBounds
-	22, // 16: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
-	33, // 17: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
-	34, // 18: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
-	1,  // 19: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
-	32, // 20: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
-	35, // 21: bulkmover.v1.Refusal.range_bounds:type_name -> bulkmover.v1.RangeBounds
-	0,  // 22: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
-	7,  // 23: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
-	9,  // 24: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
-	11, // 25: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
-	12, // 26: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
-	20, // 27: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
-	13, // 28: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
-	15, // 29: bulkmover.v1.KV.ConditionalBatch:input_type -> bulkmover.v1.ConditionalBatchRequest
-	17, // 30: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
-	5,  // 31: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
-	22, // 32: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
-	24, // 33: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
-	26, // 34: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
-	27, // 35: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
-	27, // 36: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
-	29, // 37: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
-	8,  // 38: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
-	10, // 39: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
-	19, // 40: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
-	19, // 41: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
-	21, // 42: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
-	19, // 43: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
-	16, // 44: bulkmover.v1.KV.ConditionalBatch:output_type -> bulkmover.v1.ConditionalBatchResponse
-	18, // 45: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
-	6,  // 46: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
-	23, // 47: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
-	25, // 48: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
-	23, // 49: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
-	28, // 50: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
-	28, // 51: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
-	30, // 52: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 0: bulkmover.v1.RedirectWriteIDRequest.write_id:type_name -> bulkmover.v1.WriteID
+	37, // 1: bulkmover.v1.GetWritePositionResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	10, // 2: bulkmover.v1.MultiGetResponse.results:type_name -> bulkmover.v1.GetResponse
+	4,  // 3: bulkmover.v1.PutRequest.write_id:type_name -> bulkmover.v1.WriteID
+	4,  // 4: bulkmover.v1.DeleteRequest.write_id:type_name -> bulkmover.v1.WriteID
+	3,  // 5: bulkmover.v1.BatchRequest.mutations:type_name -> bulkmover.v1.Mutation
+	4,  // 6: bulkmover.v1.BatchRequest.write_id:type_name -> bulkmover.v1.WriteID
+	3,  // 7: bulkmover.v1.ConditionalBatchRequest.mutations:type_name -> bulkmover.v1.Mutation
+	16, // 8: bulkmover.v1.ConditionalBatchRequest.conditions:type_name -> bulkmover.v1.Condition
+	4,  // 9: bulkmover.v1.ConditionalBatchRequest.write_id:type_name -> bulkmover.v1.WriteID
+	37, // 10: bulkmover.v1.ConditionalBatchResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	37, // 11: bulkmover.v1.AdvanceFenceResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	37, // 12: bulkmover.v1.WriteResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	4,  // 13: bulkmover.v1.CompareAndSwapRequest.write_id:type_name -> bulkmover.v1.WriteID
+	37, // 14: bulkmover.v1.CompareAndSwapResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	2,  // 15: bulkmover.v1.ScanResponse.records:type_name -> bulkmover.v1.Record
+	37, // 16: bulkmover.v1.OpenSnapshotResponse.bounds:type_name -> bulkmover.v1.RangeBounds
+	24, // 17: bulkmover.v1.ScanSnapshotRequest.scan:type_name -> bulkmover.v1.ScanRequest
+	35, // 18: bulkmover.v1.CallBatch.calls:type_name -> bulkmover.v1.CallBatch.Call
+	36, // 19: bulkmover.v1.ResultBatch.results:type_name -> bulkmover.v1.ResultBatch.Result
+	1,  // 20: bulkmover.v1.Refusal.reason:type_name -> bulkmover.v1.Refusal.Reason
+	34, // 21: bulkmover.v1.Refusal.route:type_name -> bulkmover.v1.Route
+	37, // 22: bulkmover.v1.Refusal.range_bounds:type_name -> bulkmover.v1.RangeBounds
+	0,  // 23: bulkmover.v1.CallBatch.Call.method:type_name -> bulkmover.v1.CallBatch.Call.Method
+	9,  // 24: bulkmover.v1.KV.Get:input_type -> bulkmover.v1.GetRequest
+	11, // 25: bulkmover.v1.KV.MultiGet:input_type -> bulkmover.v1.MultiGetRequest
+	13, // 26: bulkmover.v1.KV.Put:input_type -> bulkmover.v1.PutRequest
+	14, // 27: bulkmover.v1.KV.Delete:input_type -> bulkmover.v1.DeleteRequest
+	22, // 28: bulkmover.v1.KV.CompareAndSwap:input_type -> bulkmover.v1.CompareAndSwapRequest
+	15, // 29: bulkmover.v1.KV.Batch:input_type -> bulkmover.v1.BatchRequest
+	17, // 30: bulkmover.v1.KV.ConditionalBatch:input_type -> bulkmover.v1.ConditionalBatchRequest
+	19, // 31: bulkmover.v1.KV.AdvanceFence:input_type -> bulkmover.v1.AdvanceFenceRequest
+	7,  // 32: bulkmover.v1.KV.GetWritePosition:input_type -> bulkmover.v1.GetWritePositionRequest
+	5,  // 33: bulkmover.v1.KV.RedirectWriteID:input_type -> bulkmover.v1.RedirectWriteIDRequest
+	24, // 34: bulkmover.v1.KV.Scan:input_type -> bulkmover.v1.ScanRequest
+	26, // 35: bulkmover.v1.KV.OpenSnapshot:input_type -> bulkmover.v1.OpenSnapshotRequest
+	28, // 36: bulkmover.v1.KV.ScanSnapshot:input_type -> bulkmover.v1.ScanSnapshotRequest
+	29, // 37: bulkmover.v1.KV.RenewSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	29, // 38: bulkmover.v1.KV.ReleaseSnapshot:input_type -> bulkmover.v1.SnapshotRequest
+	31, // 39: bulkmover.v1.KV.Multiplex:input_type -> bulkmover.v1.CallBatch
+	10, // 40: bulkmover.v1.KV.Get:output_type -> bulkmover.v1.GetResponse
+	12, // 41: bulkmover.v1.KV.MultiGet:output_type -> bulkmover.v1.MultiGetResponse
+	21, // 42: bulkmover.v1.KV.Put:output_type -> bulkmover.v1.WriteResponse
+	21, // 43: bulkmover.v1.KV.Delete:output_type -> bulkmover.v1.WriteResponse
+	23, // 44: bulkmover.v1.KV.CompareAndSwap:output_type -> bulkmover.v1.CompareAndSwapResponse
+	21, // 45: bulkmover.v1.KV.Batch:output_type -> bulkmover.v1.WriteResponse
+	18, // 46: bulkmover.v1.KV.ConditionalBatch:output_type -> bulkmover.v1.ConditionalBatchResponse
+	20, // 47: bulkmover.v1.KV.AdvanceFence:output_type -> bulkmover.v1.AdvanceFenceResponse
+	8,  // 48: bulkmover.v1.KV.GetWritePosition:output_type -> bulkmover.v1.GetWritePositionResponse
+	6,  // 49: bulkmover.v1.KV.RedirectWriteID:output_type -> bulkmover.v1.RedirectWriteIDResponse
+	25, // 50: bulkmover.v1.KV.Scan:output_type -> bulkmover.v1.ScanResponse
+	27, // 51: bulkmover.v1.KV.OpenSnapshot:output_type -> bulkmover.v1.OpenSnapshotResponse
+	25, // 52: bulkmover.v1.KV.ScanSnapshot:output_type -> bulkmover.v1.ScanResponse
+	30, // 53: bulkmover.v1.KV.RenewSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	30, // 54: bulkmover.v1.KV.ReleaseSnapshot:output_type -> bulkmover.v1.SnapshotResponse
+	32, // 55: bulkmover.v1.KV.Multiplex:output_type -> bulkmover.v1.ResultBatch
+	40, // [40:56] is the sub-list for method output_type
+	24, // [24:40] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_kv_proto_init() }
@@ -2727,7 +2866,7 @@ func file_bulkmoverpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_kv_proto_rawDesc), len(file_bulkmoverpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

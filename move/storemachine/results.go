@@ -37,8 +37,22 @@ func NewWriteID(id *messagepb.WriteID) WriteID {
 type Outcome struct {
 	// Applied is false if the write's condition was not met.
 	Applied bool
-	// Version is the partition's version after the write.
+	// Version is the partition's version after the write, or redirectBit plus a Write.Redirect.
 	Version uint64
+}
+
+const (
+	redirectBit = 1 << 62
+	// MaxRedirect is the limit of Write.Redirect.
+	MaxRedirect = redirectBit - 1
+)
+
+// GetRedirect returns the Write.Redirect that is the result of the write's ID, or 0 if the ID has an outcome.
+func (r WriteResult) GetRedirect() uint64 {
+	if r.Version&redirectBit == 0 {
+		return 0
+	}
+	return r.Version & MaxRedirect
 }
 
 // StoredResult is one entry of a store's result table.

@@ -145,12 +145,15 @@ func ApplyWrite(
 			return earlier, false, err
 		}
 	}
-	if isConditionMet {
+	if isConditionMet = isConditionMet && write.GetRedirect() == 0; isConditionMet {
 		state.Summary.Version++
 	}
 	// An unmet condition is recorded too: a delayed attempt could otherwise meet it after the caller was told it had
 	// not.
 	outcome := Outcome{Applied: isConditionMet, Version: state.Summary.Version}
+	if write.GetRedirect() != 0 {
+		outcome.Version = redirectBit | write.Redirect&MaxRedirect
+	}
 	if hasID {
 		err = recordResult(editResults(state), NewWriteID(write.Id), outcome, write.GenerationSize, storage)
 	}

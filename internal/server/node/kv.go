@@ -157,7 +157,8 @@ func (s kvServer) scanPage(ctx context.Context, request *bulkmoverpb.ScanRequest
 	})
 }
 
-func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (partition.WriteResult, error) {
+// applyInRange applies write, whose ID is one of the addressed range's result table.
+func (s kvServer) applyInRange(ctx context.Context, write *clusterpb.Write) (partition.WriteResult, error) {
 	startedAt, byteCount := time.Now(), 0
 	for _, mutation := range write.Mutations {
 		byteCount += len(mutation.Key) + len(mutation.Value)
@@ -170,7 +171,7 @@ func (s kvServer) applyWrite(ctx context.Context, write *clusterpb.Write) (parti
 		return result, err
 	}
 	earlier, lookupError := s.replica.Write(ctx, &clusterpb.Write{Partition: write.Partition, Id: write.Id, IsResultLookup: true}, 0)
-	if lookupError != nil || !earlier.Applied {
+	if lookupError != nil || !earlier.Applied && earlier.GetRedirect() == 0 {
 		return partition.WriteResult{}, cmp.Or(lookupError, err)
 	}
 	return earlier, nil
@@ -205,12 +206,8 @@ func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) 
 func (s kvServer) GetWritePosition(
 	ctx context.Context, request *bulkmoverpb.GetWritePositionRequest,
 ) (*bulkmoverpb.GetWritePositionResponse, error) {
-	response := &bulkmoverpb.GetWritePositionResponse{}
-	return response, s.replica.Read(ctx, request.Partition, 0, func(store *partition.Store) error {
-		state := store.GetState()
-		response.WritePosition, response.Bounds = state.Summary.Results.GetEnd(), state.Bounds
-		return nil
-	})
+	table, err := s.readTableEnd(ctx, request.Partition)
+	return &bulkmoverpb.GetWritePositionResponse{WritePosition: s.getClientPosition(request.Partition, table.Position), Bounds: table.Bounds}, err
 }
 
 func (s kvServer) CompareAndSwap(
