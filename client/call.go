@@ -202,6 +202,8 @@ func (c *call) hasAbandonedWrite() bool {
 func (c *call) recordAttempt(ctx context.Context, result outcome) {
 	if result.refusal == nil && c.kind != kindRead {
 		c.mayHaveApplied = true
+	} else if result.refusal.GetIsWriteIdCancelled() {
+		c.mayHaveApplied = false
 	}
 	// The control group sends no refusal for a command that may still apply, but its error has the reason.
 	isUnconfirmed := c.partition == "" && c.kind != kindRead && result.refusal == nil &&

@@ -2155,7 +2155,8 @@ type Refusal struct {
 	Route  *Route                 `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	// With REASON_WRONG_NODE, the cluster of the node that refused.
 	ClusterId []byte `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The partition's fence, if a batch was refused because it carried another.
+	// Not empty if a batch was refused because the partition has another fence. A batch that carries this value is refused too:
+	// only AdvanceFence returns a usable fence.
 	CurrentFence []byte `protobuf:"bytes,10,opt,name=current_fence,json=currentFence,proto3" json:"current_fence,omitempty"`
 	// With REASON_STALE_WRITE_ID, the position for the next WriteID.
 	WritePosition uint64 `protobuf:"varint,11,opt,name=write_position,json=writePosition,proto3" json:"write_position,omitempty"`
@@ -2168,6 +2169,8 @@ type Refusal struct {
 	RangeBounds *RangeBounds `protobuf:"bytes,340,opt,name=range_bounds,json=rangeBounds,proto3" json:"range_bounds,omitempty"`
 	// With REASON_INVALID: the keys of a batch have different atomic prefixes.
 	CrossesPrefixes bool `protobuf:"varint,341,opt,name=crosses_prefixes,json=crossesPrefixes,proto3" json:"crosses_prefixes,omitempty"`
+	// With crosses_prefixes: the refusal is the result of the request's WriteID, so no attempt with that ID has applied or will.
+	IsWriteIdCancelled bool `protobuf:"varint,700,opt,name=is_write_id_cancelled,json=isWriteIdCancelled,proto3" json:"is_write_id_cancelled,omitempty"`
 	// With REASON_MOVED: the addressed range no longer exists, and a lower range of this group has its first key.
 	IsMerged bool `protobuf:"varint,530,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
 	// With REASON_UNAVAILABLE, only between nodes: the command rests on an outdated status of the group. Its sender must build a new one.
@@ -2265,6 +2268,13 @@ func (x *Refusal) GetRangeBounds() *RangeBounds {
 func (x *Refusal) GetCrossesPrefixes() bool {
 	if x != nil {
 		return x.CrossesPrefixes
+	}
+	return false
+}
+
+func (x *Refusal) GetIsWriteIdCancelled() bool {
+	if x != nil {
+		return x.IsWriteIdCancelled
 	}
 	return false
 }
@@ -2680,7 +2690,7 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\fR\x06status\x12%\n" +
-	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xb4\x05\n" +
+	"\x0erequires_unary\x18\x04 \x01(\bR\rrequiresUnary\"\xe8\x05\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.bulkmover.v1.Refusal.ReasonR\x06reason\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.bulkmover.v1.RouteR\x05route\x12\x1d\n" +
@@ -2694,7 +2704,8 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"superseded\x12#\n" +
 	"\rsnapshot_lost\x18x \x01(\bR\fsnapshotLost\x12=\n" +
 	"\frange_bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\vrangeBounds\x12*\n" +
-	"\x10crosses_prefixes\x18\xd5\x02 \x01(\bR\x0fcrossesPrefixes\x12\x1c\n" +
+	"\x10crosses_prefixes\x18\xd5\x02 \x01(\bR\x0fcrossesPrefixes\x122\n" +
+	"\x15is_write_id_cancelled\x18\xbc\x05 \x01(\bR\x12isWriteIdCancelled\x12\x1c\n" +
 	"\tis_merged\x18\x92\x04 \x01(\bR\bisMerged\x12$\n" +
 	"\rstale_command\x18\xfa\x01 \x01(\bR\fstaleCommand\"\xe8\x01\n" +
 	"\x06Reason\x12\x16\n" +

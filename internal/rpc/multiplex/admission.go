@@ -87,13 +87,13 @@ func (s *Server) finishAdmittedCall(group *callGroup, call admittedCall, result 
 
 func classifyMethod(method Method) (_ fairshare.Kind, usesShare bool) {
 	switch method {
-	case bulkmoverpb.CallBatch_Call_METHOD_GET, bulkmoverpb.CallBatch_Call_METHOD_GET_WRITE_POSITION:
+	case bulkmoverpb.CallBatch_Call_METHOD_GET:
 		return fairshare.KindGet, true
 	case bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET, bulkmoverpb.CallBatch_Call_METHOD_SCAN:
 		return fairshare.KindScan, true
 	case bulkmoverpb.CallBatch_Call_METHOD_PUT, bulkmoverpb.CallBatch_Call_METHOD_DELETE,
 		bulkmoverpb.CallBatch_Call_METHOD_COMPARE_AND_SWAP, bulkmoverpb.CallBatch_Call_METHOD_BATCH,
-		bulkmoverpb.CallBatch_Call_METHOD_CONDITIONAL_BATCH:
+		bulkmoverpb.CallBatch_Call_METHOD_CONDITIONAL_BATCH, bulkmoverpb.CallBatch_Call_METHOD_GET_WRITE_POSITION:
 		return fairshare.KindWrite, true
 	}
 	return 0, false

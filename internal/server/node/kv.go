@@ -170,8 +170,16 @@ func (s kvServer) applyInRange(ctx context.Context, write *clusterpb.Write) (par
 	if err == nil || !needsResultLookup(write, bulkmoverpb.GetRefusal(err)) {
 		return result, err
 	}
-	earlier, lookupError := s.replica.Write(ctx, &clusterpb.Write{Partition: write.Partition, Id: write.Id, IsResultLookup: true}, 0)
-	if lookupError != nil || !earlier.Applied && earlier.GetRedirect() == 0 {
+	lookup := &clusterpb.Write{Partition: write.Partition, Id: write.Id, IsResultLookup: true}
+	if bulkmoverpb.GetRefusal(err).CrossesPrefixes && s.replica.GetClusterVersion() >= clusterpb.ClusterVersion6 {
+		// A delayed attempt could apply after a change of the prefix, unless the refusal becomes the ID's result.
+		lookup.IsResultLookup, lookup.Redirect = false, cancelledRedirect
+	}
+	earlier, lookupError := s.replica.Write(ctx, lookup, 0)
+	switch {
+	case lookupError == nil && earlier.GetRedirect() == cancelledRedirect:
+		return partition.WriteResult{}, newCancelledError(status.Convert(err).Message())
+	case lookupError != nil || lookup.IsResultLookup && !earlier.Applied && earlier.GetRedirect() == 0:
 		return partition.WriteResult{}, cmp.Or(lookupError, err)
 	}
 	return earlier, nil
@@ -195,12 +203,16 @@ func (s kvServer) Delete(ctx context.Context, request *bulkmoverpb.DeleteRequest
 }
 
 func (s kvServer) Batch(ctx context.Context, request *bulkmoverpb.BatchRequest) (*bulkmoverpb.WriteResponse, error) {
+	if isRefusalFence(request.Fence) {
+		return nil, bulkmoverpb.NewInvalid("the batch carries the current_fence of a refusal, which another writer owns; " +
+			"call AdvanceFence, or upgrade the client")
+	}
 	response, err := s.applyMutations(ctx, &clusterpb.Write{
 		Partition: request.Partition, Mutations: request.Mutations, Fence: request.Fence, Id: request.WriteId,
 		AllowsAnyPrefixes: request.AllowsAnyPrefixes,
 	})
 	response.SuggestedBatchBytes = s.suggestBatchBytes(request.Partition)
-	return response, err
+	return response, markRefusalFence(request.Partition, err)
 }
 
 func (s kvServer) GetWritePosition(

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
@@ -44,6 +45,24 @@ func needsResultLookup(write *clusterpb.Write, refusal *bulkmoverpb.Refusal) boo
 		return !write.Id.IsFirstAttempt && refusal.RangeBounds.ContainsKey(write.Mutations[0].Key)
 	}
 	return len(refusal.CurrentFence) > 0 || refusal.CrossesPrefixes && !write.Id.IsFirstAttempt
+}
+
+// A writer that took the fence from a refusal would share it with its owner, whose batches would then not fence those that
+// the writer gives up. Such a fence has refusalFenceBit, which is the highest bit of its log index.
+const refusalFenceByteIndex, refusalFenceBit = bulkmoverpb.FenceBytes / 2, 0x80
+
+func isRefusalFence(fence []byte) bool {
+	return len(fence) == bulkmoverpb.FenceBytes && fence[refusalFenceByteIndex]&refusalFenceBit != 0
+}
+
+// markRefusalFence returns err, with refusalFenceBit if it is the refusal of a batch for the fence of the range with name.
+func markRefusalFence(name string, err error) error {
+	fence := bytes.Clone(bulkmoverpb.GetRefusal(err).GetCurrentFence())
+	if len(fence) != bulkmoverpb.FenceBytes {
+		return err
+	}
+	fence[refusalFenceByteIndex] |= refusalFenceBit
+	return bulkmoverpb.ConvertToStatus(messagepb.NewStaleFenceRefusal(name, fence))
 }
 
 func (s kvServer) AdvanceFence(

@@ -22,14 +22,14 @@ const sharedBatchBytes = 16 << 10
 // classifyRequest returns an empty name for a request that uses no share.
 func classifyRequest(request any) (name string, kind fairshare.Kind) {
 	switch request := request.(type) {
-	case *bulkmoverpb.GetRequest, *bulkmoverpb.GetWritePositionRequest:
+	case *bulkmoverpb.GetRequest:
 		kind = fairshare.KindGet
 	case *bulkmoverpb.ScanSnapshotRequest:
 		return request.Scan.GetPartition(), fairshare.KindScan
 	case *bulkmoverpb.MultiGetRequest, *bulkmoverpb.ScanRequest, *bulkmoverpb.OpenSnapshotRequest:
 		kind = fairshare.KindScan
 	case *bulkmoverpb.PutRequest, *bulkmoverpb.DeleteRequest, *bulkmoverpb.CompareAndSwapRequest, *bulkmoverpb.BatchRequest,
-		*bulkmoverpb.ConditionalBatchRequest:
+		*bulkmoverpb.ConditionalBatchRequest, *bulkmoverpb.GetWritePositionRequest: // A write waits for its position.
 		kind = fairshare.KindWrite
 	default:
 		return "", 0

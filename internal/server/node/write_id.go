@@ -27,6 +27,8 @@ const (
 	maxRedirectCount = 64
 	// A first attempt waits firstRedirectTimeout for another range. It is then refused with a position of its own range.
 	firstRedirectTimeout = time.Second
+
+	cancelledMessage = "an earlier attempt with this write_id was refused, because its keys had different atomic prefixes"
 )
 
 // applyWrite applies write at most once. The Position of its result is a write_position.
@@ -50,6 +52,8 @@ func (s kvServer) followWriteID(ctx context.Context, write *clusterpb.Write) (pa
 		result, err := s.applyInRange(ctx, write)
 		var position uint64
 		switch redirect := result.GetRedirect(); {
+		case err == nil && redirect == cancelledRedirect:
+			return result, newCancelledError(cancelledMessage)
 		case err == nil && redirect != 0:
 			position = decodeRedirect(id.Position, redirect)
 		case isStaleWriteID(err) && isScoped(id.Position):
@@ -62,6 +66,14 @@ func (s kvServer) followWriteID(ctx context.Context, write *clusterpb.Write) (pa
 		id, write = newRedirectedID(id, position), proto.CloneOf(write) // The log can still refer to write.
 	}
 	return partition.WriteResult{}, bulkmoverpb.NewUnavailable("the attempts of the write ID have changed their range %d times", maxRedirectCount)
+}
+
+// newCancelledError returns the refusal of a write whose ID has the result cancelledRedirect.
+func newCancelledError(message string) error {
+	return bulkmoverpb.ConvertToStatus(&messagepb.RefusalError{
+		Refusal: &bulkmoverpb.Refusal{Reason: bulkmoverpb.Refusal_REASON_INVALID, CrossesPrefixes: true, IsWriteIdCancelled: true},
+		Message: message,
+	})
 }
 
 func isStaleWriteID(err error) bool {
@@ -107,6 +119,8 @@ func (s kvServer) redirectWriteID(
 	case err == nil && response != nil:
 		result.Applied, result.Version = response.Applied, response.Version
 		return result, response.WritePosition, nil
+	case bulkmoverpb.GetRefusal(err).GetIsWriteIdCancelled():
+		return result, 0, newCancelledError(cancelledMessage)
 	case id.IsFirstAttempt:
 		return result, 0, staleError
 	case err == nil:
@@ -167,7 +181,9 @@ func (s kvServer) RedirectWriteID(
 	if isStaleWriteID(err) {
 		return nil, s.newStaleWriteIDError(ctx, name, id)
 	}
-	if redirect = result.GetRedirect(); redirect != 0 {
+	if redirect = result.GetRedirect(); redirect == cancelledRedirect {
+		return nil, newCancelledError(cancelledMessage)
+	} else if redirect != 0 {
 		return &bulkmoverpb.RedirectWriteIDResponse{WritePosition: decodeRedirect(id.Position, redirect)}, err
 	}
 	return &bulkmoverpb.RedirectWriteIDResponse{Applied: result.Applied, Version: result.Version}, err

@@ -20,6 +20,8 @@ const (
 	maxSiblingDistance = 1 << 40
 	// redirectBias makes the difference between two scoped positions of a partition positive.
 	redirectBias = storemachine.MaxRedirect / 2
+	// cancelledRedirect is the result of a refused ID. It is larger than any difference of positions.
+	cancelledRedirect = storemachine.MaxRedirect
 )
 
 func getPositionOffset(name string) uint64 { return xxh3.HashString(name) >> (64 - offsetBits) }
@@ -62,7 +64,7 @@ func convertToTableID(name string, id *bulkmoverpb.WriteID) *bulkmoverpb.WriteID
 // encodeRedirect returns the Write.redirect from one scoped position to another, and whether that can express it.
 func encodeRedirect(from, to uint64) (redirect uint64, isValid bool) {
 	redirect = (to - from + redirectBias) &^ scopedBit
-	return redirect, isScoped(from) && isScoped(to) && redirect != 0 && redirect <= storemachine.MaxRedirect
+	return redirect, isScoped(from) && isScoped(to) && redirect != 0 && redirect < cancelledRedirect
 }
 
 // decodeRedirect returns the scoped position to which redirect leads from another.

@@ -107,3 +107,36 @@ func TestKnownIssueWriteCannotBeRepeatedAfterAMerge(t *testing.T) {
 	_, err = c.putWithID(id, "x/1")
 	knownissue.ExpectFailure(t, err)
 }
+
+func TestRepeatedBatchAcrossPrefixesIsRefusedForGood(t *testing.T) {
+	c := startCluster(t)
+	records := c.newSplittableRecords("p")
+	request := &bulkmoverpb.BatchRequest{
+		Partition: "p", WriteId: c.newWriteID(""), Mutations: []*bulkmoverpb.Mutation{{Key: []byte("a/1")}, {Key: []byte("ab/1")}},
+	}
+	// The second attempt stands for a delayed first one, which the new prefix would permit.
+	for range 2 {
+		if _, err := bulkmoverpb.NewKVClient(c.client).Batch(c.newContext(), request); !bulkmoverpb.GetRefusal(err).GetIsWriteIdCancelled() {
+			t.Fatalf("the batch returned %v; expected a refusal with is_write_id_cancelled", err)
+		}
+		c.runCommand("partition set p --atomic-prefix bytes:1")
+	}
+	records.checkScan()
+}
+
+func TestFenceOfARefusalIsNotUsable(t *testing.T) {
+	c := startCluster(t)
+	records := c.newSplittableRecords("p")
+	service := c.newPlainKVClient(c.getLeader(sourceGroup))
+	request := &bulkmoverpb.BatchRequest{
+		Partition: "p", Fence: make([]byte, bulkmoverpb.FenceBytes), Mutations: []*bulkmoverpb.Mutation{{Key: []byte("a/1")}},
+	}
+	_, err := service.Batch(c.newContext(), request)
+	if request.Fence = bulkmoverpb.GetRefusal(err).GetCurrentFence(); len(request.Fence) == 0 {
+		t.Fatalf("the batch with an earlier fence returned %v", err)
+	}
+	if _, err := service.Batch(c.newContext(), request); !strings.Contains(fmt.Sprint(err), "call AdvanceFence") {
+		t.Fatalf("the batch with the refusal's fence returned %v", err)
+	}
+	records.checkScan()
+}
