@@ -172,7 +172,7 @@ func newScanCommand() *cobra.Command {
 		return in.printRecords(snapshot.ScanAll(in.ctx, request))
 	})
 	cmd.Flags().BoolVar(&usesSnapshot, "snapshot", false,
-		"read all records at one version, instead of each page of about 2 MiB at its own")
+		"read each range at one version, instead of each page of about 2 MiB at its own")
 	cmd.Flags().StringVar(&prefix, "prefix", "", "only keys that begin with `PREFIX`")
 	cmd.Flags().StringVar(&start, "start", "", "only keys at or after `KEY`")
 	cmd.Flags().StringVar(&end, "end", "", "only keys before `KEY`")
