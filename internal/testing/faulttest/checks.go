@@ -112,6 +112,9 @@ func skipHistoryRecords(records []*bulkmoverpb.Record) []*bulkmoverpb.Record {
 	for len(records) > 0 && bytes.HasPrefix(records[0].Key, []byte(historyKeyPrefix)) {
 		records = records[1:]
 	}
+	if last := len(records) - 1; last >= 0 && string(records[last].Key) == trailingCounterKey {
+		return records[:last]
+	}
 	return records
 }
 

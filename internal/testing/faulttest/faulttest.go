@@ -174,6 +174,7 @@ func (r *run) runPhases() {
 	if len(r.partitions) > 0 && r.partitions[len(r.partitions)-1].isSplitting {
 		movesAndFaults.Go(func() { r.runSplits(faultContext, r.partitions[len(r.partitions)-1]) })
 		movesAndFaults.Go(func() { r.runBackups(faultContext) })
+		movesAndFaults.Go(func() { r.runRecreations(faultContext) })
 	}
 	trackingContext, stopTracking := context.WithCancel(r.ctx)
 	var tracking sync.WaitGroup

@@ -99,9 +99,14 @@ func (r *run) loadPartition(partition *testPartition, writesPerRow int) error {
 func (r *run) runLoad(ctx context.Context, partition *testPartition) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for worker := range writerCount + readerCount + snapshotReaderCount {
+	const rowWorkerCount = writerCount + readerCount + snapshotReaderCount
+	for worker := range rowWorkerCount + 1 {
 		sendRequest := r.writeRow
-		if worker >= writerCount+readerCount {
+		if worker == rowWorkerCount {
+			if sendRequest = r.advanceCounters; !partition.isSplitting {
+				break
+			}
+		} else if worker >= writerCount+readerCount {
 			sendRequest = r.scanSnapshotTwice
 		} else if worker >= writerCount {
 			sendRequest = r.readRows
