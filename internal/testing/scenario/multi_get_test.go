@@ -56,14 +56,14 @@ func (c *testCluster) readDuringWrites(
 }
 
 // checkMultiGetOrder writes a/1 before x/1, and requires that no MultiGet returns the later write without the earlier one.
-func (c *testCluster) checkMultiGetOrder(services []bulkmoverpb.KVClient) {
+func (c *testCluster) checkMultiGetOrder(services []bulkmoverpb.KVClient, readCount int) {
 	c.t.Helper()
 	write := func(counter int) error {
 		value := fmt.Append(nil, counter)
 		return errors.Join(c.client.Put(c.newContext(), "p", []byte("a/1"), value), c.client.Put(c.newContext(), "p", []byte("x/1"), value))
 	}
 	c.requireNoError(write(0))
-	c.readDuringWrites(services, 100, write, func(service bulkmoverpb.KVClient) error {
+	c.readDuringWrites(services, readCount, write, func(service bulkmoverpb.KVClient) error {
 		response, err := service.MultiGet(c.newContext(), newMultiGetRequest("a/1 x/1"))
 		if bulkmoverpb.GetRefusal(err).IsRetryable() {
 			return nil
@@ -81,7 +81,7 @@ func TestMultiGetAcrossRangesIsOneInstant(t *testing.T) {
 	c.newSplittableRecords("p")
 	c.runCommand("partition split p --at m/ --to %d", destinationGroup)
 	services := c.listKVClients()
-	c.checkMultiGetOrder(services)
+	c.checkMultiGetOrder(services, 100)
 
 	// Writes to other keys of both ranges cause no refusal.
 	c.readDuringWrites(services, 30, func(int) error {
