@@ -22,7 +22,7 @@ func GetIntroducingVersion(command *clusterpb.Command) uint32 {
 func hasVersion6Field(command *clusterpb.Command) bool {
 	return namesCreation(command) || command.GetQuarantinePartition().GetIsIncoming() ||
 		command.GetApplyDirectoryOwnership().GetAbortsUndecidedMoves() || command.GetAdoptControlStart().GetRebuildId() != 0 ||
-		command.GetSetClusterVersion().GetVersion() >= clusterpb.ClusterVersion6
+		command.GetSetClusterVersion().GetVersion() >= clusterpb.ClusterVersion6 || command.GetWrite().GetRedirect() != 0
 }
 
 func hasVersion5Field(command *clusterpb.Command) bool {

@@ -68,7 +68,9 @@ func encodeRedirect(from, to uint64) (redirect uint64, isValid bool) {
 }
 
 // decodeRedirect returns the scoped position to which redirect leads from another.
-func decodeRedirect(from, redirect uint64) uint64 { return (from + redirect - redirectBias) | scopedBit }
+func decodeRedirect(from, redirect uint64) uint64 {
+	return (from + redirect - redirectBias) | scopedBit
+}
 
 // newRedirectedID returns the ID at position that replaces id. Its nonce is unique as long as id is.
 func newRedirectedID(id *bulkmoverpb.WriteID, position uint64) *bulkmoverpb.WriteID {
