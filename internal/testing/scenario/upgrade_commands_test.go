@@ -186,3 +186,31 @@ func checkCommandsBeforeFinalization(t *testing.T, release previousrelease.Relea
 	}
 	c.requireNoStorageError()
 }
+
+func TestMembersAndGroupsChangeBeforeTheFinalization(t *testing.T) {
+	runForEachRelease(t, checkMembershipBeforeFinalization)
+}
+
+// A node of the previous release replaces an upgraded one, and the reverse.
+func checkMembershipBeforeFinalization(t *testing.T, release previousrelease.Release) {
+	c := startUnfinalizedClusterOf(t, release)
+	records := c.newRecordSet("resident", sourceGroup)
+	records.putRandomRecords(0, 100, 1)
+	replacedID := listInitialMembers(sourceGroup)[2]
+	for _, binary := range []string{getReleaseBinary(t, release), binaryPath} {
+		added, err := c.AddNode(sourceGroup)
+		c.requireNoError(err)
+		c.SetBinary(added.ID, binary)
+		c.applyToNodes(c.KillNode, added.ID)
+		c.applyToNodes(c.StartNode, added.ID)
+		c.allowedExits.Store(replacedID, true)
+		c.runCommand("node replace %d --with %d=%s", replacedID, added.ID, added.Address)
+		c.waitUntilExited(replacedID)
+		c.checkReplicas(records.partition, sourceGroup)
+		replacedID = added.ID
+	}
+	c.runCommand("group drain %d --window 0", sourceGroup)
+	c.waitUntil(func() error { return c.tryCommand("group remove %d", sourceGroup) }) // The source first releases its copy.
+	records.checkRecords(destinationGroup)
+	c.waitForClusterVersion(release.ClusterVersion, controlGroup, destinationGroup)
+}
