@@ -29,10 +29,12 @@ One old command had a new result: a replayed `SplitPartition` may revert a merge
 | --- | --- |
 | Catalog: `control_rebuild_id`, `merge_redirect`, `merge_source`, `StoreRecord.creation_id` | Only the commands above set them. |
 | Control records: `rebuild`, `balancer/settings`, `balancer/history`, `DirectoryEntry.merge_id`, `Move.balancer_reason` | The rebuild, the balancer and merges are refused. The release fails every load on an unknown record. |
+| `DirectoryEntry.atomic_prefix_id` | `setAtomicPrefix` omits it. |
 | `StoreState.has_unmerged_records`, and the files of a prepared merge | Merges are refused. |
 | A store's directory `prepared-links` | No split is prepared. The release could never delete such a store, and its silence would delay each split by 30 s. |
 | `ReplicaMetadata.zones` | `recordZones` |
 | `spare.json` | None. The release ignores the file, and the planner uses no spare. |
+| The permit of a new cluster, and `unreferenced/` in a backup's location | None. The release reads neither directory. |
 | `node.json`, the catalog's and the entries' format numbers | They follow the version. |
 | Tables, staged files, the Raft log, `scrub.json`, `pacing.json`, sync markers, backups | Same formats. The table writer has new code for the same columns. |
 
@@ -48,6 +50,8 @@ One old command had a new result: a replayed `SplitPartition` may revert a merge
 | `RemoveNodeRequest.requires_learner` | It must not be ignored. Only the planner sends it, at version 6. |
 | `control_rebuild_id`, `includes_catalog`, `requested_preparation`, `Refusal.is_merged` | They need a rebuild, a preparation or a merge. |
 | `is_abort_late`, `accepted_restore_count`, `is_shutting_down`, `is_changing_members`, `reached_node_ids`, `blocked_ms`, `forwarder_timeout_ms`, `time_scale`, the follower reads' `slowdown`, a write's `bounds`, the new status fields | Ignoring one gives the release's own behavior. |
+| `MultiGetRequest.requests_change_token` and `change_token` | The response echoes a token. Without one, the client compares the range's versions. |
+| `Route.creation_id`, `OwnedPartition.creation_id`, `Partition.is_lost`, `cluster_permit` | Their zero values mean the earlier release, or no evidence. |
 | A late abort's `RevokeIncoming` | A command of version 4. |
 
 The two released streams are the one second implementation, about 200 lines. The alternative was a time without backups in each upgrade. They can go with the support for version 5.
@@ -64,4 +68,5 @@ Splits are not prepared, and backups have the release's pacing. None of these wa
 - `TestVersion5ClusterUpgradesUnderTrafficAndRestoresItsBackup` upgrades, rolls back, upgrades and finalizes nine processes with split partitions and a running move. In its first two runs no
   request failed, and the longest write gap was 268 ms.
 - `TestEachCommandWorksOrIsRefusedBeforeTheFinalization` runs the command line from both releases: the new one on old nodes, and both on upgraded leaders beside an old follower. Then every node goes back.
+- In one run outside the suite, a program with that release's Go client wrote, read and scanned four keys through 14 splits and 14 merges at version 6: 4,802 rounds, with no error and no wrong answer.
 - `testdata/upgrade/d82e904a.zip` has that release's data directories, and its full and incremental backup of a split partition.

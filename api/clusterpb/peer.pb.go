@@ -669,7 +669,7 @@ type ReplicaMetadata struct {
 	SyncMarkerPath []byte `protobuf:"bytes,80,opt,name=sync_marker_path,json=syncMarkerPath,proto3" json:"sync_marker_path,omitempty"`
 	// Present from a clean shutdown beside an absent voter until the next admission. Needs cluster version 5.
 	ShutdownToken *ShutdownToken `protobuf:"bytes,420,opt,name=shutdown_token,json=shutdownToken,proto3" json:"shutdown_token,omitempty"`
-	// The zone that each other member has last reported, by node ID. Needs cluster version 5.
+	// The zone that each other member has last reported, by node ID. Needs cluster version 6.
 	Zones         map[uint64]string `protobuf:"bytes,590,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
