@@ -19,4 +19,4 @@ passed at a follower, which can lead a moment later.
 | Panic in `Apply` | It stops the upgraded members, leaves the earlier one, and no log that already has such an entry would open. |
 | Give `Group.Propose` a type that only the library can construct | Every existing host would stop compiling, and its writes would still bypass it. |
 
-**Tests.** `TestGatedCommandWaitsForTheFinalization`, and the example's `TestCommandOfALaterClusterVersionIsRefusedBeforeTheLog`.
+**Tests.** `TestGatedCommandWaitsForTheFinalization`, and the example's `TestCommandOfALaterClusterVersionIsRefusedBeforeTheLog`. `TestKnownIssueHostCanLogACommandOfALaterClusterVersion` shows what remains.
