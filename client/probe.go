@@ -63,8 +63,11 @@ func (c *Client) probeNode(g *group, entry *partitionEntry, replica *node) {
 	replica.directProber.startProbe(c.ctx, func(ctx context.Context, sentAt time.Time) bool {
 		result := replica.sendProbe(ctx, entry.getName(), redirectCall)
 		route := result.refusal.GetRoute()
-		switch reason := result.refusal.GetReason(); {
-		case result.isFromLeader():
+		reason := result.refusal.GetReason()
+		// Only its leader says that a data group lacks a range, as after a merge or a drop.
+		isLeader := result.isFromLeader() || reason == bulkmoverpb.Refusal_REASON_MOVED && entry != nil && !isDataRoute(route)
+		switch {
+		case isLeader:
 			if g.hasMember(replica) { // An endpoint can be another name of a member.
 				g.preferred.Store(replica)
 				g.relay.Store(nil)
@@ -77,7 +80,7 @@ func (c *Client) probeNode(g *group, entry *partitionEntry, replica *node) {
 		case reason == bulkmoverpb.Refusal_REASON_MOVED && entry != nil && isDataRoute(route):
 			c.followMove(entry, route)
 		}
-		return result.isFromLeader()
+		return isLeader
 	})
 }
 

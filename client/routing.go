@@ -39,6 +39,12 @@ func (e *partitionEntry) getName() string {
 	return e.name
 }
 
+// isDenied reports whether the directory has answered that the range of e no longer exists.
+func (e *partitionEntry) isDenied() bool {
+	latest := e.lookup.Load()
+	return latest != nil && latest.isDone() && latest.result.refusal.GetReason() == bulkmoverpb.Refusal_REASON_NOT_FOUND
+}
+
 // lookup is one search for a partition's owner, shared by every call that needs it.
 type lookup struct {
 	startedAt time.Time

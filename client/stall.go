@@ -194,6 +194,9 @@ func (w *stallWatcher) hasOtherPath() bool {
 
 func (w *stallWatcher) isSuperseded() bool {
 	if w.entry != nil {
+		if w.entry.isDenied() {
+			return true
+		}
 		if route := w.entry.route.Load(); route.group != w.group && w.group.id != unknownGroupID {
 			return true
 		} else if w.group.id == unknownGroupID {

@@ -16,11 +16,12 @@ Only an owner's answer shows which keys a request has covered. A lookup with ano
 | `AdvanceFence`, which has no key | [Reached the wrong range](bug-given-up-batch-applied-late.md) | See that entry |
 | `OpenSnapshot`, which has no key | Took a lower range's answer for a merge, started again, and failed after eight. It now uses `runAtRange`. | `TestSnapshotOfEachRangeOpensAfterTheRemovalOfTheTable` |
 | `BatchByRange` and `MultiGet` after a refusal for the bounds | Returned that refusal as final if the new boundary had been removed again. They repeat, and then fail as retryable. | None; it needs a removal between two statements |
-| `GetWritePosition`, which has no key | If its answer revealed a split, the write went to the upper range with position 0. A lost attempt then had an unknown outcome. | `TestFirstAttemptHasThePositionOfARangeThatThePositionReadReveals` |
+| `GetWritePosition`, which has no key | A model-run tester found this too. If its answer revealed a split, the write went to the upper range with position 0. A lost attempt then had an unknown outcome. | `TestFirstAttemptHasThePositionOfARangeThatThePositionReadReveals` |
 | The position in a relayed write's response | Was stored for the addressed range, although the relay had chosen another | None |
 | A range without a route while the control group is down (found by a model-run tester) | Only the endpoints were asked. The nodes of every known group are asked now. | `TestListedRangeIsFoundWithoutTheDirectory` |
 | An empty last page of `OpenRangeSnapshot` (likewise) | Continued in the next range, which the snapshot lacks, and was refused | `TestRangeSnapshotReturnsAnEmptyLastPage` |
 | `Snapshot.ScanAll` with a nil request (likewise) | Panicked at its second page, which any split partition has | `TestSnapshotScansAllWithoutARequest` |
+| The probes of a stalled attempt | [Named a range that no longer exists](bug-stalled-call-to-merged-range.md) | See that entry |
 | Write IDs in the node | [Applied in two ranges](bug-write-id-in-two-ranges.md) | See that entry |
 | `AdvanceFence` in the node | [Applied before its refusal](bug-indefinite-refusals.md) | See that entry |
 

@@ -95,7 +95,7 @@ func newPartitionCommand() *cobra.Command {
 		newClientCommand(&cobra.Command{
 			Use:     "verify NAME",
 			Short:   "Rescan every replica at one version and compare the digests",
-			Long:    "Rescan every replica at one version. The exit code is 0 only if all were checked and agree.",
+			Long:    "Rescan every replica of each range at one version of that range. The exit code is 0 only if all were checked and agree.",
 			Example: "  bulkmover partition verify users",
 			Args:    requireArguments("NAME"),
 		}, runPartitionVerify),

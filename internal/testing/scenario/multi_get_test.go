@@ -55,25 +55,29 @@ func (c *testCluster) readDuringWrites(
 	c.requireNoError(errors.Join(err, writer.Wait()))
 }
 
-// checkMultiGetOrder writes a/1 before x/1, and requires that no MultiGet returns the later write without the earlier one.
+// writeOrderedKeys sets a/1 to counter, and then x/1.
+func (c *testCluster) writeOrderedKeys(counter int) error {
+	value := fmt.Append(nil, counter)
+	return errors.Join(c.client.Put(c.newContext(), "p", []byte("a/1"), value), c.client.Put(c.newContext(), "p", []byte("x/1"), value))
+}
+
+// readOrderedKeys returns an error if a MultiGet returns values that writeOrderedKeys did not leave at one instant.
+func (c *testCluster) readOrderedKeys(service bulkmoverpb.KVClient) error {
+	response, err := service.MultiGet(c.newContext(), newMultiGetRequest("a/1 x/1"))
+	if bulkmoverpb.GetRefusal(err).IsRetryable() {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	lower, _ := strconv.Atoi(string(response.Results[0].Value))
+	upper, _ := strconv.Atoi(string(response.Results[1].Value))
+	return checkCondition(upper == lower || upper == lower-1, "a MultiGet returned a/1=%d and x/1=%d", lower, upper)
+}
+
 func (c *testCluster) checkMultiGetOrder(services []bulkmoverpb.KVClient, readCount int) {
 	c.t.Helper()
-	write := func(counter int) error {
-		value := fmt.Append(nil, counter)
-		return errors.Join(c.client.Put(c.newContext(), "p", []byte("a/1"), value), c.client.Put(c.newContext(), "p", []byte("x/1"), value))
-	}
-	c.requireNoError(write(0))
-	c.readDuringWrites(services, readCount, write, func(service bulkmoverpb.KVClient) error {
-		response, err := service.MultiGet(c.newContext(), newMultiGetRequest("a/1 x/1"))
-		if bulkmoverpb.GetRefusal(err).IsRetryable() {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		lower, _ := strconv.Atoi(string(response.Results[0].Value))
-		upper, _ := strconv.Atoi(string(response.Results[1].Value))
-		return checkCondition(upper == lower || upper == lower-1, "a MultiGet returned a/1=%d and x/1=%d", lower, upper)
-	})
+	c.requireNoError(c.writeOrderedKeys(0))
+	c.readDuringWrites(services, readCount, c.writeOrderedKeys, c.readOrderedKeys)
 }
 
 func TestMultiGetAcrossRangesIsOneInstant(t *testing.T) {
