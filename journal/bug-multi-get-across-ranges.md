@@ -28,4 +28,15 @@ scenario took 35 s. With six rounds in a row between backoffs it takes 4 s.
 
 ## Cost
 
-COSTS
+`go test ./internal/testing/scenario -run '^$' -bench BenchmarkRequest -benchtime 3s`, in µs per sequential call. Six nodes and the client shared four cores of a machine with a load average of 140.
+Old and new ran alternately. The new build also has the [scoped write positions](bug-write-id-in-two-ranges.md), and other fixes of the same day.
+
+| Call | Before | After |
+| --- | --- | --- |
+| `Get` | 544, 536, 563, 469 | 579, 428, 430, 432 |
+| `Put` | 803, 717, 1016, 701 | 850, 715, 584, 670 |
+| `MultiGet` of four keys in one range | 650, 556, 670, 496 | 603, 579, 574, 542 |
+| `MultiGet` of four keys in two ranges | 900, 630, 750, 637 | 1412, 1380, 1228, 1357 |
+
+The first three differ by less than the noise. A call across ranges takes about twice as long, and can now be refused. Beside the tester's writer, which alternates between both keys without a pause, 6,646 calls succeeded and none was refused.
+While nodes of the previous release own its ranges, such a call needs all of them but one to be without writes.
