@@ -104,7 +104,8 @@ func (c *StoreReplica) verifySnapshot(ctx context.Context, index uint64) (*clust
 // FileChecker is a View that can also check its store's files. A verification uses it, because ComputeSummary may read
 // cached copies of blocks that are damaged on the disk.
 type FileChecker interface {
-	// CheckFiles reads the files from the disk, charges their bytes to pacer, and fails if one is damaged.
+	// CheckFiles reads the files from the disk, charges their bytes to pacer, and fails if one is damaged. Only GetState
+	// and Close follow it, so it should release the snapshot first.
 	CheckFiles(ctx context.Context, pacer pacing.Pacer) error
 }
 

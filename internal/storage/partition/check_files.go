@@ -7,9 +7,15 @@ import (
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
-// CheckFiles implements move.FileChecker. It reads each table of the store from the disk, as a scrub pass does.
+// CheckFiles implements move.FileChecker. It reads each table of the store from the disk, as a scrub pass does. It
+// closes the view first, which would otherwise keep every table that a compaction replaces during the hours of the check.
 func (v *View) CheckFiles(ctx context.Context, pacer pacing.Pacer) error {
 	s := v.store
+	if err := s.acquire(); err != nil {
+		return err
+	}
+	defer s.release()
+	v.Close()
 	tables, err := s.listTables()
 	if err != nil {
 		return err
