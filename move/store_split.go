@@ -225,7 +225,8 @@ func (r *Replica) fillDerivedStores(moveID uint64, report *clusterpb.StoreReport
 	var activatedIndexes map[uint64]uint64
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) { activatedIndexes = current.ListDerivedStores(moveID) })
 	for id, activatedIndex := range activatedIndexes {
-		derived := &clusterpb.StoreReport{}
+		// A host starts a read-back for the move that it finds in the report.
+		derived := &clusterpb.StoreReport{Store: &clusterpb.StoreRecord{OriginMove: &clusterpb.IncomingMove{Id: moveID, ActivatedIndex: activatedIndex}}}
 		r.GetCopy(id).FillReport(nil, derived)
 		if report.DerivedStoreCount++; derived.ReadBackIndex >= activatedIndex {
 			report.ReadBackDerivedStoreCount++

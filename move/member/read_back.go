@@ -38,18 +38,25 @@ type ReadBack struct {
 	isDamaged, isClosed bool
 }
 
-// FillReport sets report.ReadBackIndex, and starts a read-back if the move in report.Partition waits for one.
+// FillReport sets report.ReadBackIndex, and starts a read-back if the move in report.Partition, or the one that
+// report.Store has been split off from, waits for one.
 func (r *ReadBack) FillReport(report *clusterpb.StoreReport) {
-	activatedIndex, state := report.Partition.GetIncoming().GetActivatedIndex(), r.Store.GetState()
+	activatedIndex := max(report.Partition.GetIncoming().GetActivatedIndex(), report.Store.GetOriginMove().GetActivatedIndex())
+	state := r.Store.GetState()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report.ReadBackIndex = r.verifiedIndex
-	isDue := r.verifiedIndex < activatedIndex && activatedIndex <= state.AppliedIndex && state.Repair == nil
+	isDue := r.verifiedIndex < activatedIndex && activatedIndex <= state.AppliedIndex && hasExactDigest(state)
 	if isDue && r.cancel == nil && !r.isDamaged && !r.isClosed {
 		var ctx context.Context
 		ctx, r.cancel = context.WithCancel(context.Background())
 		r.worker.Go(func() { r.runReadBack(ctx) })
 	}
+}
+
+// hasExactDigest reports whether the summary of state must match the records. After a split it is provisional for a while.
+func hasExactDigest(state *clusterpb.StoreState) bool {
+	return state.Repair == nil && !state.Summary.IsProvisional()
 }
 
 func (r *ReadBack) runReadBack(ctx context.Context) {
@@ -78,8 +85,8 @@ func (r *ReadBack) verifyRecords(ctx context.Context) (uint64, error) {
 	}
 	defer view.Close()
 	state := view.GetState()
-	if state.Repair != nil {
-		return 0, errors.New("a repair of the store has begun")
+	if !hasExactDigest(state) {
+		return 0, errors.New("a repair or a split of the store has begun")
 	}
 	summary, err := view.ComputeSummary(ctx, r.NewPacer())
 	if err != nil {

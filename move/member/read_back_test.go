@@ -43,3 +43,41 @@ func TestReadBackReportsOnlyRecordsThatMatchTheDigest(t *testing.T) {
 		requireNoError(t, store.Close())
 	}
 }
+
+func TestReadBackOfASplitStoreWaitsForItsExactDigest(t *testing.T) {
+	const activatedIndex, splitIndex = 5, 6
+	logger, move := slog.New(slog.DiscardHandler), &clusterpb.IncomingMove{ActivatedIndex: activatedIndex}
+	engine := partition.NewEngine(partition.EngineConfig{FS: vfs.Default, Logger: logger})
+	t.Cleanup(engine.Close)
+	for part, report := range map[string]*clusterpb.StoreReport{
+		"lower": {Partition: &clusterpb.PartitionRecord{Incoming: move}}, "upper": {Store: &clusterpb.StoreRecord{OriginMove: move}},
+	} {
+		store, err := partition.Directory{Engine: engine, Path: t.TempDir()}.OpenStore(1)
+		requireNoError(t, err)
+		setSummary := func(summary *clusterpb.Summary) error {
+			return store.UpdateState(func(state *clusterpb.StoreState) error {
+				state.AppliedIndex, state.Coverage, state.Summary = splitIndex, keyrange.NewFull(), summary
+				return nil
+			})
+		}
+		provisional := &clusterpb.Summary{KeyCount: 7, ProvisionalIndex: splitIndex}
+		newReadBack := func(prepareFiles func() error) *member.ReadBack {
+			return &member.ReadBack{
+				Store: store, PrepareFiles: prepareFiles, NewPacer: func() pacing.Pacer { return pacing.Unlimited{} }, Logger: logger,
+			}
+		}
+		isStarted := false
+		readBack := newReadBack(func() error { isStarted = true; return nil })
+		requireNoError(t, setSummary(provisional))
+		readBack.FillReport(report)
+		if readBack.Close(); isStarted {
+			t.Errorf("the %s part is read back with a provisional digest", part)
+		}
+
+		requireNoError(t, setSummary(&clusterpb.Summary{}))
+		readBack = newReadBack(store.Flush)
+		waitUntil(t, "the read-back ends", func() bool { readBack.FillReport(report); return report.ReadBackIndex == splitIndex })
+		readBack.Close()
+		requireNoError(t, store.Close())
+	}
+}
