@@ -20,11 +20,21 @@ var expectedSplitEvents = []string{
 // TestRandomSplits is TestRandomFaults with splits, and with crashes after their durable steps.
 func TestRandomSplits(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, *seedCount*2/3, expectedSplitEvents, func(seed uint64) (*simulation, error) {
-		drawn := drawConfig(seed)
-		drawn.partitions, drawn.isAtVersion4, drawn.splitProbability = drawn.partitions[:1], false, 0.4
-		return runSimulation(drawn, runRandomScenario)
-	})
+	runSeeds(t, *seedCount*2/3, expectedSplitEvents, runRandomSplits)
+}
+
+// With seed 627, stale movers once filled the log of a slow leader past its bound. See journal/move-overhead.md.
+func TestRandomSplitsWithASlowDestinationLeader(t *testing.T) {
+	t.Parallel()
+	if _, err := runRandomSplits(627); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runRandomSplits(seed uint64) (*simulation, error) {
+	drawn := drawConfig(seed)
+	drawn.partitions, drawn.isAtVersion4, drawn.splitProbability = drawn.partitions[:1], false, 0.4
+	return runSimulation(drawn, runRandomScenario)
 }
 
 func newSplitConfig(seed uint64) config {
