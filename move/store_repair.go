@@ -74,12 +74,11 @@ func (c *StoreReplica) describeLocal() repair.Local {
 	if store := c.getOpenStore(); store != nil && !c.isDamaged.Load() && !store.IsDamaged() {
 		local.State = store.GetState()
 	}
-	if local.HasSuperseded {
-		report := &clusterpb.StoreReport{}
-		storage.FillDiskReport(report)
+	report := &clusterpb.StoreReport{}
+	if storage.FillDiskReport(report); local.HasSuperseded {
 		c.FillReport(nil, report)
-		local.AvailableBytes = report.AvailableDiskBytes + report.StoredBytes
 	}
+	local.AvailableBytes = report.AvailableDiskBytes + report.StoredBytes
 	return local
 }
 

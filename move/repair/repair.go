@@ -50,7 +50,7 @@ type Local struct {
 	// IsDigestRefuted is as in storemachine.Machine.
 	IsDigestRefuted bool
 	// HasSuperseded is true while the host keeps the copy that this one replaces. AvailableBytes is then the disk
-	// space that this one has and can get.
+	// space that this one has and can get, and otherwise the space that a second copy can get.
 	HasSuperseded  bool
 	AvailableBytes uint64
 }
@@ -135,6 +135,7 @@ func (r *Repair) Step(local Local) (isDone bool) {
 	if r.isCovered(position) || r.isNearFloor(position) {
 		position.WrittenBytesPerSecond = r.peers.GetNewestReport().GetWrittenBytesPerSecond()
 	}
+	r.session.LowPriorityExporter = r.selectSparedExporter(position)
 	r.session.Step(position, exporters, []clusterpb.PeerAddress{r.config.Address})
 	isApplying := r.calls.IsOutstanding(r.applyCallID)
 	switch {
@@ -182,6 +183,17 @@ func (r *Repair) listExporters(requiredIndex, minIndex uint64) []clusterpb.PeerA
 		}
 	}
 	return append(followers, leaders...)
+}
+
+// selectSparedExporter returns the leader once only changes are left, and otherwise the zero address. One peer at a time
+// exports those, with many scattered reads, and the leader serves the clients.
+func (r *Repair) selectSparedExporter(position transfer.Position) clusterpb.PeerAddress {
+	for _, peer := range r.peers.Replicas {
+		if peer.IsLive && peer.Report.LeaderNodeId == peer.NodeID && r.isCovered(position) {
+			return peer.Address
+		}
+	}
+	return clusterpb.PeerAddress{}
 }
 
 func (r *Repair) observePeerState(state *clusterpb.StoreState) {

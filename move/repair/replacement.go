@@ -7,6 +7,7 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
@@ -22,6 +23,9 @@ const (
 	// marginAllowanceBytes is what a replacement may take beyond Local.AvailableBytes, which excludes the margin that
 	// a host keeps free of moves.
 	marginAllowanceBytes = 128 << 20
+	// A copy that lacks at least minPreferredCopyBytes, and missedBytesFactor times what it has, is copied in full although
+	// its changes are listed. That sends at most a tenth more, as chunks, which are read in order and written once.
+	minPreferredCopyBytes, missedBytesFactor = transfer.ChunkBytes, 10
 )
 
 func (r *Repair) getWitnessCount() int { return min(witnessCount, len(r.peers.Replicas)) }
@@ -60,7 +64,8 @@ func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress)
 	if r.changesLostAt = cmp.Or(r.changesLostAt, r.calls.Now); !lacksChanges {
 		r.changesLostAt = time.Time{}
 	}
-	needsRestart, isFullCopy := isUnusable || lacksChanges, local.State != nil && local.State.AppliedIndex == 0
+	prefersRestart := !r.hasStartedTransfer && r.isFullCopyCheaper(local, exporters)
+	needsRestart, isFullCopy := isUnusable || lacksChanges || prefersRestart, local.State != nil && local.State.AppliedIndex == 0
 	needsSpace := local.HasSuperseded && !r.hasStartedTransfer &&
 		local.AvailableBytes+marginAllowanceBytes < r.estimateRequiredBytes()
 	isDown := func(peer *transfer.WatchedReplica) bool { return !peer.IsLive }
@@ -73,7 +78,7 @@ func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress)
 		return false
 	case !needsRestart:
 		r.WaitReason = "the disk cannot hold both the superseded store and its replacement; free or add disk space"
-	case !isUnusable && slices.ContainsFunc(r.peers.Replicas, isDown) &&
+	case !isUnusable && !prefersRestart && slices.ContainsFunc(r.peers.Replicas, isDown) &&
 		r.config.QueuedDuration+r.calls.Now.Sub(r.changesLostAt) < restartDelay:
 		r.WaitReason = "a peer that is down may have the older changes"
 	default:
@@ -83,6 +88,21 @@ func (r *Repair) stepReplacement(local Local, exporters []clusterpb.PeerAddress)
 	}
 	r.session.AbandonAll()
 	return true
+}
+
+// isFullCopyCheaper reports whether a full copy should replace the changes that local lacks. The store's growth is a lower
+// bound on those. The written bytes are none, because they can be overwrites of a few keys.
+func (r *Repair) isFullCopyCheaper(local Local, exporters []clusterpb.PeerAddress) bool {
+	own, peer := local.State, r.peerState
+	isSuspect := func(report *clusterpb.StoreReport) bool { return report.IsDisputed || report.HasDamagedTable }
+	if own.GetAppliedIndex() == 0 || local.HasSuperseded || r.outdatedReport != nil || !keyrange.IsFull(own.Coverage) ||
+		own.SplitIndex != peer.SplitIndex || own.IsSummaryUnknown || own.Summary.IsProvisional() || peer.Summary.IsProvisional() ||
+		r.countExporters(exporters, isSuspect) > 0 {
+		return false
+	}
+	ownBytes := own.Summary.GetLogicalBytes()
+	return peer.Summary.GetLogicalBytes() >= ownBytes+max(missedBytesFactor*ownBytes, minPreferredCopyBytes) &&
+		local.AvailableBytes >= r.estimateRequiredBytes()
 }
 
 // startReplacementStep applies request once no other is outstanding, and then starts a new session.

@@ -22,8 +22,9 @@ func (e *Engine) reserveFilterCacheLocked() {
 	e.releaseFilterCache = e.WithholdCache(max(e.filterBytes, e.yieldedCacheBytes))
 }
 
-// reservedBlockReadUnits are never released. A semaphore's capacity cannot be 0, so PauseBlockReads sets it to this.
-const reservedBlockReadUnits = 1
+// reservedBlockReadUnits are never released. A semaphore's capacity cannot be 0, so PauseBlockReads sets it to this. They also
+// keep the count from falling below 0 if runBlockRead is called for a read that Pebble makes without a unit.
+const reservedBlockReadUnits = 1 + maxSmallReadCount
 
 func newBlockReadSemaphore(readCount int) *fifo.Semaphore {
 	semaphore := fifo.NewSemaphore(int64(readCount) + reservedBlockReadUnits)

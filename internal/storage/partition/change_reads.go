@@ -2,6 +2,7 @@ package partition
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,11 +31,14 @@ const (
 	minChangePause, maxChangePause     = time.Millisecond, 10 * time.Millisecond
 )
 
+// getChangeCoreCount returns how many of the node's cores the reads of one batch may occupy.
+func getChangeCoreCount(coreCount int) int { return max(coreCount*3/4, 1) }
+
 // selectChangeWorkers takes the key count of a batch, and the time that a worker has needed for each key so far.
 func selectChangeWorkers(keyCount int, keyDuration, target time.Duration, coreCount int) (count int, hasPauses bool) {
 	serialDuration, maxCount := time.Duration(keyCount)*keyDuration, maxPrefetchWorkers
 	if count = int(serialDuration/target) + 1; keyDuration < minDiskReadDuration {
-		maxCount = min(maxCount, max(coreCount*3/4, 1))
+		maxCount = min(maxCount, getChangeCoreCount(coreCount))
 	} else {
 		count = max(count, min(int(serialDuration/minDiskWorkerDuration), minDiskWorkerCount))
 	}
@@ -47,20 +51,25 @@ func (s *Store) newChangeReader(isCatchUp bool) recordReader {
 	if isCatchUp {
 		target = catchUpReadDuration
 	}
-	return func(records []*trackedRecord) (costBytes int, _ error) {
+	return func(records []*trackedRecord) (int, error) {
 		for index := maxUnpausedKeys; index < len(records); index += keysPerChangeYield {
 			records[index].yieldsBeforeRead = true
 		}
 		var workerDuration, unpausedDuration time.Duration
-		workerCount, hasPauses, stepCount := 1, false, firstStepKeys
+		var costBytes atomic.Int64
+		steps, workerCount, hasPauses, stepCount := readSteps{store: s}, 1, false, firstStepKeys
 		for readCount := 0; readCount < len(records); {
 			startedAt, step := time.Now(), records[readCount:min(readCount+stepCount, len(records))]
-			stepCostBytes, err := s.readRecordsInParallel(step, workerCount)
+			err := steps.runStep(len(step), min(workerCount, (len(step)+minKeysPerPrefetchWorker-1)/minKeysPerPrefetchWorker), func(start, end int) error {
+				shareCostBytes, err := s.readSortedRecords(step[start:end])
+				costBytes.Add(int64(shareCostBytes))
+				return err
+			})
 			if err != nil {
 				return 0, err
 			}
 			elapsed := time.Since(startedAt)
-			readCount, costBytes = readCount+len(step), costBytes+stepCostBytes
+			readCount += len(step)
 			workerDuration += elapsed * time.Duration(workerCount)
 			if unpausedDuration += elapsed; hasPauses && unpausedDuration >= minChangePause {
 				serialDuration := workerDuration / time.Duration(readCount) * time.Duration(len(records))
@@ -70,10 +79,13 @@ func (s *Store) newChangeReader(isCatchUp bool) recordReader {
 			}
 			workerCount, hasPauses = selectChangeWorkers(
 				len(records), workerDuration/time.Duration(readCount), target, runtime.GOMAXPROCS(0))
+			if diskWorkerCount := steps.selectDiskWorkers(len(records), target); diskWorkerCount > workerCount {
+				workerCount, hasPauses = diskWorkerCount, false
+			}
 			if stepCount = min(workerCount*changeKeysPerWorker, stepGrowthFactor*readCount); hasPauses {
 				stepCount = keysPerChangePause
 			}
 		}
-		return costBytes, nil
+		return int(costBytes.Load()), nil
 	}
 }

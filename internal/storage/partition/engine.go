@@ -66,6 +66,7 @@ type Engine struct {
 	fileCache          *pebble.FileCache
 	descriptors        *descriptorPool
 	blockReads         *fifo.Semaphore
+	parallelReads      parallelReads
 	// writeIterators has a unit for each iterator that reads previous records for writes. An iterator holds a block of
 	// each level, which can be as large as a value. Writes never wait for a unit: without one they use point reads.
 	writeIterators *semaphore.Weighted

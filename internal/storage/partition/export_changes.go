@@ -86,29 +86,19 @@ func (v *View) buildChangeFile(
 			return nil, err
 		}
 	}
-	reader := v.newSortedReader(len(keys))
-	defer reader.close()
-	for _, key := range keys {
-		value, found, err := reader.readRecord([]byte(key))
-		if err != nil {
-			return nil, err
-		}
-		maxBytes -= len(key) + len(value) + storemachine.RecordOverheadBytes
-		if maxBytes < 0 {
-			return nil, storemachine.ErrValuesGrew
-		}
-		if err := meter.addBytes(len(key) + len(value)); err != nil {
-			return nil, err
+	var dataKey []byte
+	err = v.visitRecords(keys, meter, func(key string, value []byte, isFound bool) error {
+		if maxBytes -= len(key) + len(value) + storemachine.RecordOverheadBytes; maxBytes < 0 {
+			return storemachine.ErrValuesGrew
 		}
 		batch.LogicalBytes += uint64(len(key) + len(value))
-		if found {
-			err = builder.writer.Set(v.dataKey, value)
-		} else {
-			err = builder.writer.Delete(v.dataKey)
+		if dataKey = appendDataKey(dataKey[:0], []byte(key)); isFound {
+			return builder.writer.Set(dataKey, value)
 		}
-		if err != nil {
-			return nil, err
-		}
+		return builder.writer.Delete(dataKey)
+	})
+	if err != nil {
+		return nil, err
 	}
 	if err := meter.chargeRemainder(); err != nil {
 		return nil, err

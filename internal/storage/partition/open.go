@@ -122,7 +122,7 @@ func (s *Store) openNewClone() error {
 }
 
 func (s *Store) newTableFS() vfs.FS {
-	return checkedFS{FS: &pooledFS{FS: checkpointFS{s.engine.fs, s}, pool: s.engine.descriptors}, store: s}
+	return checkedFS{FS: &pooledFS{FS: checkpointFS{s.engine.fs, s}, pool: s.engine.descriptors}, store: s, isPebble: true}
 }
 
 func (s *Store) setDatabase(database *pebble.DB) {

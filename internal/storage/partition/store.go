@@ -44,6 +44,7 @@ type Store struct {
 	cachedResults  cachedResults
 	snapshots      openSnapshots
 	preparedLinks  preparedLinks
+	diskReads      diskReads
 
 	// linkedCheckpoint is nil except during a checkpoint that uses the prepared links.
 	linkedCheckpoint atomic.Pointer[linkedCheckpoint]

@@ -32,6 +32,8 @@ func isResourceError(err error) bool {
 type checkedFS struct {
 	vfs.FS
 	store *Store
+	// isPebble means that the reader is Pebble, which holds a unit of Engine.blockReads while it reads a block.
+	isPebble bool
 }
 
 func (fs checkedFS) Unwrap() vfs.FS { return fs.FS }
@@ -40,7 +42,7 @@ func (fs checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	if !isTableName(path) {
 		return fs.FS.Open(path, options...)
 	}
-	table, err := &checkedTable{store: fs.store, path: path}, fs.store.rejectedTables[path]
+	table, err := &checkedTable{store: fs.store, path: path, isPebble: fs.isPebble}, fs.store.rejectedTables[path]
 	if err == nil {
 		table.File, err = fs.FS.Open(path, options...)
 	}
@@ -53,8 +55,9 @@ func (fs checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 // checkedTable is a table file that Pebble reads.
 type checkedTable struct {
 	vfs.File
-	store *Store
-	path  string
+	store    *Store
+	path     string
+	isPebble bool
 }
 
 // blockLocation identifies a block. Its offset is wholeFileOffset if the file cannot be opened.
@@ -85,8 +88,12 @@ func (t *checkedTable) recordFailure(offset int64, err error) error {
 
 // ReadAt verifies what it reads, which is always one block or the footer. After a mismatch of its own, Pebble computes
 // up to 327,680 checksums of the block to name the flipped bit. For a value of 16 MiB that takes minutes.
-func (t *checkedTable) ReadAt(output []byte, offset int64) (int, error) {
-	byteCount, err := t.File.ReadAt(output, offset)
+func (t *checkedTable) ReadAt(output []byte, offset int64) (byteCount int, err error) {
+	if read := func() { byteCount, err = t.File.ReadAt(output, offset) }; t.isPebble {
+		t.store.runBlockRead(len(output), read)
+	} else {
+		read()
+	}
 	if err == nil && !isTableFooter(output) {
 		err = checkBlock(output, offset)
 	}
