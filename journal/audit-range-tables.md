@@ -15,7 +15,7 @@ Only an owner's answer shows which keys a request has covered. A lookup with ano
 | Dividing a `MultiGet` | [Joined two reads of one range](bug-multi-get-at-outdated-boundary.md), and [reads of different instants](bug-multi-get-across-ranges.md) | See those entries |
 | `AdvanceFence`, which has no key | [Reached the wrong range](bug-given-up-batch-applied-late.md) | See that entry |
 | `OpenSnapshot`, which has no key | Took a lower range's answer for a merge, started again, and failed after eight. It now uses `runAtRange`. | `TestSnapshotOfEachRangeOpensAfterTheRemovalOfTheTable` |
-| `BatchByRange` and `MultiGet` after a refusal for the bounds | Returned that refusal as final if the new boundary had been removed again. They repeat, and then fail as retryable. | None; it needs a removal between two statements |
+| `BatchByRange` and `MultiGet` after a refusal for the bounds | [Returned that refusal as final](bug-valid-multi-get-refused-after-merges.md) if the new boundary had been removed again | See that entry |
 | `GetWritePosition`, which has no key | A model-run tester found this too. If its answer revealed a split, the write went to the upper range with position 0. A lost attempt then had an unknown outcome. | `TestFirstAttemptHasThePositionOfARangeThatThePositionReadReveals` |
 | The position in a relayed write's response | Was stored for the addressed range, although the relay had chosen another | None |
 | A range without a route while the control group is down (found by a model-run tester) | Only the endpoints were asked. The nodes of every known group are asked now. | `TestListedRangeIsFoundWithoutTheDirectory` |
