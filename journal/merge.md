@@ -16,7 +16,7 @@ A split could not be undone, so a partition whose load had passed kept its range
 The export reads one snapshot. Later changes are kept in memory, up to 32 MiB, and the sum of both must equal the upper store's digest.
 The chunks and the changes overlap, so they need two ingests. The first sets `has_unmerged_records`, and an open that finds it removes those records and applies the command again.
 
-A replica can need the upper store long after the command, so the catalog keeps it until a majority has applied the merge. A replica that then lacks it is repaired.
+A replica can need the upper store long after the command, so the catalog keeps it until a majority has applied the merge. A replica that has not is then repaired, and keeps the upper store's files until that has ended.
 The merge becomes the range's owning operation, so that the rewritten records are read back like a move's.
 
 ## What the merged range inherits

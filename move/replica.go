@@ -231,7 +231,7 @@ func (r *Replica) applyCommand(entry Entry, now time.Time) {
 		return
 	}
 	if effect.RemovedStoreID != 0 {
-		r.removeStore(effect.RemovedStoreID)
+		r.applyRemoval(effect.RemovedStoreID)
 	}
 	if entry.Command.GetSampleDigests() != nil {
 		r.requestSamples(&clusterpb.LogPosition{Index: entry.Index, Term: entry.Term}, r.catalog.GetOwnedLastIndexes())

@@ -13,6 +13,9 @@ func (c *StoreReplica) restartRepair(ctx context.Context, index uint64) error {
 	if err := c.replica.waitForHistory(ctx, &clusterpb.StoreState{AppliedIndex: index}); err != nil {
 		return err
 	}
+	if isCompleteStore(c.getOpenStore()) {
+		c.supersededIndex.Store(c.getIntactIndex())
+	}
 	c.isDamaged.Store(true)
 	if err := c.supersedeStore(); err != nil {
 		return err
@@ -83,7 +86,7 @@ func (r *Replica) deleteSupersededFiles(ctx context.Context, id uint64) error {
 
 // collectSuperseded starts to delete the superseded store, if its replacement is usable, durable and verified. A
 // replacement from an outdated copy must also have replayed the log past the superseded store, which is at or before a
-// current catalog.
+// current catalog. The stores that were split off from it since are replacements too.
 func (c *StoreReplica) collectSuperseded(isCatalogCurrent bool) {
 	if !isCatalogCurrent || !c.hasSuperseded.Load() || !c.supersededMutex.TryLock() {
 		return
@@ -99,7 +102,7 @@ func (c *StoreReplica) collectSuperseded(isCatalogCurrent bool) {
 		if period.catchUpIndex == 0 {
 			c.withMachine(func(machine *storemachine.Machine) { period.catchUpIndex = machine.GetLastIndex() })
 		}
-		if period.store.GetState().AppliedIndex < period.catchUpIndex {
+		if period.store.GetState().AppliedIndex < period.catchUpIndex || c.isSupersededStoreNeeded() {
 			return
 		}
 		if err := c.removeSupersededLocked(); err != nil && c.ctx.Err() == nil {

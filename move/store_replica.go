@@ -78,6 +78,8 @@ type StoreReplica struct {
 	// while that store is created, read or deleted.
 	hasSuperseded   atomic.Bool
 	supersededMutex sync.Mutex
+	// supersededIndex is the getIntactIndex of that store, or 0 if an earlier process superseded it.
+	supersededIndex atomic.Uint64
 	// truncatedIndex is the index of a command of the store through which the log has been truncated, or 0.
 	truncatedIndex atomic.Uint64
 	// appliedFileCount is the number of files that the copy has marked as applied. expiredFileCount is how many of them

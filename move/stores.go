@@ -83,11 +83,6 @@ func (r *Replica) installCopy(started *StoreReplica) *StoreReplica {
 // restoreCopies makes the copies match a catalog snapshot, given the last index of each of its stores. Unless the
 // snapshot is known to continue the catalog's history, each copy forgets its queue and checks its store again.
 func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64, isSameHistory bool) {
-	for _, existing := range r.ListCopies() {
-		if _, isKept := lastIndexes[existing.id]; !isKept {
-			r.removeStore(existing.id)
-		}
-	}
 	for id, lastIndex := range lastIndexes {
 		if isSameHistory {
 			r.getOrStartCopy(id, lastIndex).skipMissedCommands(lastIndex)
@@ -96,10 +91,18 @@ func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64, isSameHistory boo
 		}
 		r.GetCopy(id).truncatedIndex.Store(lastIndex)
 	}
+	for _, existing := range r.ListCopies() {
+		if _, isKept := lastIndexes[existing.id]; !isKept {
+			r.stopCopy(existing.id, r.hasPendingSuccessor(r.catalog, existing.id, 0))
+		}
+	}
 }
 
 // removeStore stops the copy of store id, and deletes its files in the background.
-func (r *Replica) removeStore(id uint64) {
+func (r *Replica) removeStore(id uint64) { r.stopCopy(id, false) }
+
+// stopCopy is removeStore, except that with keepsFiles it leaves the deletion to removeOrphans.
+func (r *Replica) stopCopy(id uint64, keepsFiles bool) {
 	r.copiesMutex.Lock()
 	defer r.copiesMutex.Unlock()
 	removed, done := r.copies[id], make(chan struct{})
@@ -115,10 +118,8 @@ func (r *Replica) removeStore(id uint64) {
 		if removed != nil {
 			<-removed.stopped
 		}
-		// A later copy with this ID must find no store, so only Close ends the attempts.
-		for err := r.deleteFiles(id); err != nil && r.ctx.Err() == nil; err = r.deleteFiles(id) {
-			r.config.Logger.Error("deleting a store failed", "store", id, "error", err)
-			_ = notify.Sleep(r.ctx, errorBackoff)
+		if !keepsFiles {
+			r.deleteFilesWithRetries(id)
 		}
 		r.copiesMutex.Lock()
 		defer r.copiesMutex.Unlock()
@@ -126,6 +127,14 @@ func (r *Replica) removeStore(id uint64) {
 			delete(r.removing, getRemovalKey(id))
 		}
 	})
+}
+
+// deleteFilesWithRetries ends its attempts only at Close, because a later copy with this ID must find no store.
+func (r *Replica) deleteFilesWithRetries(id uint64) {
+	for err := r.deleteFiles(id); err != nil && r.ctx.Err() == nil; err = r.deleteFiles(id) {
+		r.config.Logger.Error("deleting a store failed", "store", id, "error", err)
+		_ = notify.Sleep(r.ctx, errorBackoff)
+	}
 }
 
 func (r *Replica) deleteFiles(id uint64) error {
@@ -139,14 +148,15 @@ func (r *Replica) deleteFiles(id uint64) error {
 	return r.getStorage().RemoveStore(r.ctx, id, pacer)
 }
 
-// removeOrphans deletes the stores that an interrupted removal left. It needs a current catalog: one that is
+// removeOrphans deletes the stores that an interrupted or postponed removal left. It needs a current catalog: one that is
 // replaying the log may not list an existing store yet.
 func (r *Replica) removeOrphans() error {
 	ids, err := r.config.Storage.ListStores()
 	r.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 		isListed := func(id uint64) bool { return current.GetStore(id) != nil }
+		isNeeded := func(id uint64) bool { return r.hasPendingSuccessor(current, id, 0) }
 		for _, id := range append(ids, r.config.Staging.ListStores()...) {
-			if !slices.ContainsFunc(listRelatedIDs(id), isListed) {
+			if related := listRelatedIDs(id); !slices.ContainsFunc(related, isListed) && !slices.ContainsFunc(related, isNeeded) {
 				r.removeStore(id)
 			}
 		}

@@ -516,8 +516,10 @@ type PartitionRecord struct {
 	HoldChangesUntilUnixMs int64 `protobuf:"varint,370,opt,name=hold_changes_until_unix_ms,json=holdChangesUntilUnixMs,proto3" json:"hold_changes_until_unix_ms,omitempty"`
 	// In STATE_ABSENT, set if a merge has ended this range.
 	MergeRedirect *MergeRedirect `protobuf:"bytes,530,opt,name=merge_redirect,json=mergeRedirect,proto3" json:"merge_redirect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The ID of the replayed split that made this range, if its store has another one.
+	ReplayedSplitId uint64 `protobuf:"varint,531,opt,name=replayed_split_id,json=replayedSplitId,proto3" json:"replayed_split_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -627,6 +629,13 @@ func (x *PartitionRecord) GetMergeRedirect() *MergeRedirect {
 	return nil
 }
 
+func (x *PartitionRecord) GetReplayedSplitId() uint64 {
+	if x != nil {
+		return x.ReplayedSplitId
+	}
+	return 0
+}
+
 type StoreRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -640,6 +649,8 @@ type StoreRecord struct {
 	OriginMove *IncomingMove `protobuf:"bytes,312,opt,name=origin_move,json=originMove,proto3" json:"origin_move,omitempty"`
 	// Absent unless a merge has ended the store's range.
 	MergeSource *MergeSource `protobuf:"bytes,530,opt,name=merge_source,json=mergeSource,proto3" json:"merge_source,omitempty"`
+	// Absent unless this store, or one that it was split from, has been the target of a merge.
+	Merges *MergeHistory `protobuf:"bytes,531,opt,name=merges,proto3" json:"merges,omitempty"`
 	// From the BeginIncoming that made this store or the one that it was split from, for a rebuild of the control group.
 	CreationId    uint64 `protobuf:"varint,690,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -714,6 +725,13 @@ func (x *StoreRecord) GetOriginMove() *IncomingMove {
 func (x *StoreRecord) GetMergeSource() *MergeSource {
 	if x != nil {
 		return x.MergeSource
+	}
+	return nil
+}
+
+func (x *StoreRecord) GetMerges() *MergeHistory {
+	if x != nil {
+		return x.Merges
 	}
 	return nil
 }
@@ -3625,7 +3643,7 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x17initial_cluster_version\x18< \x01(\rR\x15initialClusterVersion\"O\n" +
 	"\fGroupAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xf5\x04\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\x05nodes\"\xa2\x05\n" +
 	"\x0fPartitionRecord\x12A\n" +
 	"\x05state\x18\x01 \x01(\x0e2+.bulkmover.cluster.v1.PartitionRecord.StateR\x05state\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -3639,12 +3657,13 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"fenceIndex\x12&\n" +
 	"\x0frevoked_move_id\x18\x15 \x01(\x04R\rrevokedMoveId\x12;\n" +
 	"\x1ahold_changes_until_unix_ms\x18\xf2\x02 \x01(\x03R\x16holdChangesUntilUnixMs\x12K\n" +
-	"\x0emerge_redirect\x18\x92\x04 \x01(\v2#.bulkmover.cluster.v1.MergeRedirectR\rmergeRedirect\"R\n" +
+	"\x0emerge_redirect\x18\x92\x04 \x01(\v2#.bulkmover.cluster.v1.MergeRedirectR\rmergeRedirect\x12+\n" +
+	"\x11replayed_split_id\x18\x93\x04 \x01(\x04R\x0freplayedSplitId\"R\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ABSENT\x10\x00\x12\x12\n" +
 	"\x0eSTATE_INCOMING\x10\x01\x12\x11\n" +
 	"\rSTATE_SERVING\x10\x02\x12\x10\n" +
-	"\fSTATE_FROZEN\x10\x03\"\xf4\x02\n" +
+	"\fSTATE_FROZEN\x10\x03\"\xb1\x03\n" +
 	"\vStoreRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1d\n" +
 	"\n" +
@@ -3653,7 +3672,8 @@ const file_clusterpb_catalog_proto_rawDesc = "" +
 	"\x06splits\x18\xb7\x02 \x01(\v2\".bulkmover.cluster.v1.SplitHistoryR\x06splits\x12D\n" +
 	"\vorigin_move\x18\xb8\x02 \x01(\v2\".bulkmover.cluster.v1.IncomingMoveR\n" +
 	"originMove\x12E\n" +
-	"\fmerge_source\x18\x92\x04 \x01(\v2!.bulkmover.cluster.v1.MergeSourceR\vmergeSource\x12 \n" +
+	"\fmerge_source\x18\x92\x04 \x01(\v2!.bulkmover.cluster.v1.MergeSourceR\vmergeSource\x12;\n" +
+	"\x06merges\x18\x93\x04 \x01(\v2\".bulkmover.cluster.v1.MergeHistoryR\x06merges\x12 \n" +
 	"\vcreation_id\x18\xb2\x05 \x01(\x04R\n" +
 	"creationId\"\x9b\x04\n" +
 	"\fIncomingMove\x12\x0e\n" +
@@ -3972,16 +3992,17 @@ var file_clusterpb_catalog_proto_goTypes = []any{
 	(*RangeDescriptor)(nil),           // 48: bulkmover.cluster.v1.RangeDescriptor
 	(*SplitHistory)(nil),              // 49: bulkmover.cluster.v1.SplitHistory
 	(*MergeSource)(nil),               // 50: bulkmover.cluster.v1.MergeSource
-	(*Summary)(nil),                   // 51: bulkmover.cluster.v1.Summary
-	(*messagepb.MoveOptions)(nil),     // 52: bulkmover.v1.MoveOptions
-	(*Write)(nil),                     // 53: bulkmover.cluster.v1.Write
-	(*SplitPartition)(nil),            // 54: bulkmover.cluster.v1.SplitPartition
-	(*SetAtomicPrefix)(nil),           // 55: bulkmover.cluster.v1.SetAtomicPrefix
-	(*AdjustDigest)(nil),              // 56: bulkmover.cluster.v1.AdjustDigest
-	(*MergePartitions)(nil),           // 57: bulkmover.cluster.v1.MergePartitions
-	(*ReleaseMergeSource)(nil),        // 58: bulkmover.cluster.v1.ReleaseMergeSource
-	(*Transfer)(nil),                  // 59: bulkmover.cluster.v1.Transfer
-	(*messagepb.RangeBounds)(nil),     // 60: bulkmover.v1.RangeBounds
+	(*MergeHistory)(nil),              // 51: bulkmover.cluster.v1.MergeHistory
+	(*Summary)(nil),                   // 52: bulkmover.cluster.v1.Summary
+	(*messagepb.MoveOptions)(nil),     // 53: bulkmover.v1.MoveOptions
+	(*Write)(nil),                     // 54: bulkmover.cluster.v1.Write
+	(*SplitPartition)(nil),            // 55: bulkmover.cluster.v1.SplitPartition
+	(*SetAtomicPrefix)(nil),           // 56: bulkmover.cluster.v1.SetAtomicPrefix
+	(*AdjustDigest)(nil),              // 57: bulkmover.cluster.v1.AdjustDigest
+	(*MergePartitions)(nil),           // 58: bulkmover.cluster.v1.MergePartitions
+	(*ReleaseMergeSource)(nil),        // 59: bulkmover.cluster.v1.ReleaseMergeSource
+	(*Transfer)(nil),                  // 60: bulkmover.cluster.v1.Transfer
+	(*messagepb.RangeBounds)(nil),     // 61: bulkmover.v1.RangeBounds
 }
 var file_clusterpb_catalog_proto_depIdxs = []int32{
 	4,  // 0: bulkmover.cluster.v1.Catalog.members:type_name -> bulkmover.cluster.v1.Member
@@ -4000,70 +4021,71 @@ var file_clusterpb_catalog_proto_depIdxs = []int32{
 	49, // 13: bulkmover.cluster.v1.StoreRecord.splits:type_name -> bulkmover.cluster.v1.SplitHistory
 	8,  // 14: bulkmover.cluster.v1.StoreRecord.origin_move:type_name -> bulkmover.cluster.v1.IncomingMove
 	50, // 15: bulkmover.cluster.v1.StoreRecord.merge_source:type_name -> bulkmover.cluster.v1.MergeSource
-	5,  // 16: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	51, // 17: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
-	5,  // 18: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
-	52, // 19: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
-	9,  // 20: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	1,  // 21: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
-	51, // 22: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	51, // 23: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	48, // 24: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	53, // 25: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
-	13, // 26: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
-	14, // 27: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
-	15, // 28: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
-	18, // 29: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
-	16, // 30: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
-	9,  // 31: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
-	19, // 32: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
-	20, // 33: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
-	21, // 34: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
-	22, // 35: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
-	23, // 36: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
-	24, // 37: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
-	25, // 38: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
-	26, // 39: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
-	27, // 40: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
-	28, // 41: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
-	29, // 42: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
-	30, // 43: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
-	31, // 44: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
-	32, // 45: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
-	35, // 46: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
-	33, // 47: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
-	34, // 48: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
-	44, // 49: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
-	12, // 50: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
-	17, // 51: bulkmover.cluster.v1.Command.hold_changes:type_name -> bulkmover.cluster.v1.HoldChanges
-	54, // 52: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
-	55, // 53: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
-	56, // 54: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
-	57, // 55: bulkmover.cluster.v1.Command.merge_partitions:type_name -> bulkmover.cluster.v1.MergePartitions
-	58, // 56: bulkmover.cluster.v1.Command.release_merge_source:type_name -> bulkmover.cluster.v1.ReleaseMergeSource
-	36, // 57: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
-	51, // 58: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
-	51, // 59: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
-	9,  // 60: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
-	5,  // 61: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
-	48, // 62: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
-	59, // 63: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	51, // 64: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
-	46, // 65: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
-	2,  // 66: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
-	40, // 67: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
-	41, // 68: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
-	42, // 69: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
-	5,  // 70: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
-	6,  // 71: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
-	7,  // 72: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
-	10, // 73: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
-	60, // 74: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	51, // 16: bulkmover.cluster.v1.StoreRecord.merges:type_name -> bulkmover.cluster.v1.MergeHistory
+	5,  // 17: bulkmover.cluster.v1.IncomingMove.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	52, // 18: bulkmover.cluster.v1.IncomingMove.committed_summary:type_name -> bulkmover.cluster.v1.Summary
+	5,  // 19: bulkmover.cluster.v1.MoveSpec.destination:type_name -> bulkmover.cluster.v1.GroupAddress
+	53, // 20: bulkmover.cluster.v1.MoveSpec.options:type_name -> bulkmover.v1.MoveOptions
+	9,  // 21: bulkmover.cluster.v1.OutgoingMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	1,  // 22: bulkmover.cluster.v1.OutgoingMove.decision:type_name -> bulkmover.cluster.v1.OutgoingMove.Decision
+	52, // 23: bulkmover.cluster.v1.OutgoingMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	52, // 24: bulkmover.cluster.v1.OutgoingMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	48, // 25: bulkmover.cluster.v1.OutgoingMove.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	54, // 26: bulkmover.cluster.v1.Command.write:type_name -> bulkmover.cluster.v1.Write
+	13, // 27: bulkmover.cluster.v1.Command.create_partition:type_name -> bulkmover.cluster.v1.CreatePartition
+	14, // 28: bulkmover.cluster.v1.Command.drop_partition:type_name -> bulkmover.cluster.v1.DropPartition
+	15, // 29: bulkmover.cluster.v1.Command.verify_partition:type_name -> bulkmover.cluster.v1.VerifyPartition
+	18, // 30: bulkmover.cluster.v1.Command.sample_digests:type_name -> bulkmover.cluster.v1.SampleDigests
+	16, // 31: bulkmover.cluster.v1.Command.advance_fence:type_name -> bulkmover.cluster.v1.AdvanceFence
+	9,  // 32: bulkmover.cluster.v1.Command.put_move:type_name -> bulkmover.cluster.v1.MoveSpec
+	19, // 33: bulkmover.cluster.v1.Command.freeze:type_name -> bulkmover.cluster.v1.Freeze
+	20, // 34: bulkmover.cluster.v1.Command.unfreeze:type_name -> bulkmover.cluster.v1.Unfreeze
+	21, // 35: bulkmover.cluster.v1.Command.commit_move:type_name -> bulkmover.cluster.v1.CommitMove
+	22, // 36: bulkmover.cluster.v1.Command.abort_move:type_name -> bulkmover.cluster.v1.AbortMove
+	23, // 37: bulkmover.cluster.v1.Command.mark_delivered:type_name -> bulkmover.cluster.v1.MarkDelivered
+	24, // 38: bulkmover.cluster.v1.Command.release_source:type_name -> bulkmover.cluster.v1.ReleaseSource
+	25, // 39: bulkmover.cluster.v1.Command.begin_incoming:type_name -> bulkmover.cluster.v1.BeginIncoming
+	26, // 40: bulkmover.cluster.v1.Command.ingest:type_name -> bulkmover.cluster.v1.Ingest
+	27, // 41: bulkmover.cluster.v1.Command.activate:type_name -> bulkmover.cluster.v1.Activate
+	28, // 42: bulkmover.cluster.v1.Command.discard_incoming:type_name -> bulkmover.cluster.v1.DiscardIncoming
+	29, // 43: bulkmover.cluster.v1.Command.revoke_incoming:type_name -> bulkmover.cluster.v1.RevokeIncoming
+	30, // 44: bulkmover.cluster.v1.Command.expect_member:type_name -> bulkmover.cluster.v1.ExpectMember
+	31, // 45: bulkmover.cluster.v1.Command.change_member:type_name -> bulkmover.cluster.v1.ChangeMember
+	32, // 46: bulkmover.cluster.v1.Command.apply_directory_ownership:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership
+	35, // 47: bulkmover.cluster.v1.Command.forget_names:type_name -> bulkmover.cluster.v1.ForgetNames
+	33, // 48: bulkmover.cluster.v1.Command.quarantine_partition:type_name -> bulkmover.cluster.v1.QuarantinePartition
+	34, // 49: bulkmover.cluster.v1.Command.discard_quarantined:type_name -> bulkmover.cluster.v1.DiscardQuarantined
+	44, // 50: bulkmover.cluster.v1.Command.update_registry:type_name -> bulkmover.v1.GroupRegistry
+	12, // 51: bulkmover.cluster.v1.Command.set_cluster_version:type_name -> bulkmover.cluster.v1.SetClusterVersion
+	17, // 52: bulkmover.cluster.v1.Command.hold_changes:type_name -> bulkmover.cluster.v1.HoldChanges
+	55, // 53: bulkmover.cluster.v1.Command.split_partition:type_name -> bulkmover.cluster.v1.SplitPartition
+	56, // 54: bulkmover.cluster.v1.Command.set_atomic_prefix:type_name -> bulkmover.cluster.v1.SetAtomicPrefix
+	57, // 55: bulkmover.cluster.v1.Command.adjust_digest:type_name -> bulkmover.cluster.v1.AdjustDigest
+	58, // 56: bulkmover.cluster.v1.Command.merge_partitions:type_name -> bulkmover.cluster.v1.MergePartitions
+	59, // 57: bulkmover.cluster.v1.Command.release_merge_source:type_name -> bulkmover.cluster.v1.ReleaseMergeSource
+	36, // 58: bulkmover.cluster.v1.Command.adopt_control_start:type_name -> bulkmover.cluster.v1.AdoptControlStart
+	52, // 59: bulkmover.cluster.v1.CommitMove.summary:type_name -> bulkmover.cluster.v1.Summary
+	52, // 60: bulkmover.cluster.v1.CommitMove.destination_summary:type_name -> bulkmover.cluster.v1.Summary
+	9,  // 61: bulkmover.cluster.v1.AbortMove.spec:type_name -> bulkmover.cluster.v1.MoveSpec
+	5,  // 62: bulkmover.cluster.v1.BeginIncoming.source:type_name -> bulkmover.cluster.v1.GroupAddress
+	48, // 63: bulkmover.cluster.v1.BeginIncoming.range:type_name -> bulkmover.cluster.v1.RangeDescriptor
+	60, // 64: bulkmover.cluster.v1.Ingest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	52, // 65: bulkmover.cluster.v1.Activate.summary:type_name -> bulkmover.cluster.v1.Summary
+	46, // 66: bulkmover.cluster.v1.ExpectMember.node:type_name -> bulkmover.v1.NodeAddress
+	2,  // 67: bulkmover.cluster.v1.ChangeMember.action:type_name -> bulkmover.cluster.v1.ChangeMember.Action
+	40, // 68: bulkmover.cluster.v1.ApplyDirectoryOwnership.epochs:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.EpochsEntry
+	41, // 69: bulkmover.cluster.v1.ApplyDirectoryOwnership.creation_ids:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.CreationIdsEntry
+	42, // 70: bulkmover.cluster.v1.ApplyDirectoryOwnership.bounds:type_name -> bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry
+	5,  // 71: bulkmover.cluster.v1.QuarantinePartition.owner:type_name -> bulkmover.cluster.v1.GroupAddress
+	6,  // 72: bulkmover.cluster.v1.Catalog.PartitionsEntry.value:type_name -> bulkmover.cluster.v1.PartitionRecord
+	7,  // 73: bulkmover.cluster.v1.Catalog.StoresEntry.value:type_name -> bulkmover.cluster.v1.StoreRecord
+	10, // 74: bulkmover.cluster.v1.Catalog.MovesEntry.value:type_name -> bulkmover.cluster.v1.OutgoingMove
+	61, // 75: bulkmover.cluster.v1.ApplyDirectoryOwnership.BoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_catalog_proto_init() }

@@ -224,7 +224,8 @@ type SplitPartition struct {
 	// The command is rejected if the source of the partition's latest move is to keep its copy beyond this time. 0 omits that check.
 	UnixMs int64 `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Repeats a split that the group has lost in a forced recovery. It needs only a key within the bounds, sets
-	// atomic_prefix, and ends the partition's undecided move.
+	// atomic_prefix, and ends the partition's undecided move. From cluster version 6 on, the new store's ID is derived
+	// from the log index, because a merge can have ended an earlier store with id.
 	IsReplay bool `protobuf:"varint,7,opt,name=is_replay,json=isReplay,proto3" json:"is_replay,omitempty"`
 	// As in CreatePartition.
 	MaxStoreCount uint64 `protobuf:"varint,8,opt,name=max_store_count,json=maxStoreCount,proto3" json:"max_store_count,omitempty"`
@@ -711,6 +712,70 @@ func (x *MergeSource) GetIndex() uint64 {
 	return 0
 }
 
+// MergeHistory names the stores whose records merges have brought into a store. It does not leave the group.
+type MergeHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index of the latest merge.
+	LastIndex uint64 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The sources, and the stores that those had their records from. The latest source is first.
+	StoreIds []uint64 `protobuf:"varint,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// Whether store_ids may lack one.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeHistory) Reset() {
+	*x = MergeHistory{}
+	mi := &file_clusterpb_split_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeHistory) ProtoMessage() {}
+
+func (x *MergeHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_split_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeHistory.ProtoReflect.Descriptor instead.
+func (*MergeHistory) Descriptor() ([]byte, []int) {
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MergeHistory) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *MergeHistory) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *MergeHistory) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 // MergeRedirect is what remains of the name of a merge's upper range.
 type MergeRedirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +788,7 @@ type MergeRedirect struct {
 
 func (x *MergeRedirect) Reset() {
 	*x = MergeRedirect{}
-	mi := &file_clusterpb_split_proto_msgTypes[9]
+	mi := &file_clusterpb_split_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +800,7 @@ func (x *MergeRedirect) String() string {
 func (*MergeRedirect) ProtoMessage() {}
 
 func (x *MergeRedirect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_split_proto_msgTypes[9]
+	mi := &file_clusterpb_split_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +813,7 @@ func (x *MergeRedirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRedirect.ProtoReflect.Descriptor instead.
 func (*MergeRedirect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_split_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MergeRedirect) GetPartition() string {
@@ -765,7 +830,7 @@ func (x *MergeRedirect) GetStartKey() []byte {
 	return nil
 }
 
-// ReleaseMergeSource deletes a store that has a MergeSource. It has no effect on any other.
+// ReleaseMergeSource removes a store that has a MergeSource from the catalog. It has no effect on any other.
 type ReleaseMergeSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -775,7 +840,7 @@ type ReleaseMergeSource struct {
 
 func (x *ReleaseMergeSource) Reset() {
 	*x = ReleaseMergeSource{}
-	mi := &file_clusterpb_split_proto_msgTypes[10]
+	mi := &file_clusterpb_split_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +852,7 @@ func (x *ReleaseMergeSource) String() string {
 func (*ReleaseMergeSource) ProtoMessage() {}
 
 func (x *ReleaseMergeSource) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_split_proto_msgTypes[10]
+	mi := &file_clusterpb_split_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +865,7 @@ func (x *ReleaseMergeSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseMergeSource.ProtoReflect.Descriptor instead.
 func (*ReleaseMergeSource) Descriptor() ([]byte, []int) {
-	return file_clusterpb_split_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_split_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReleaseMergeSource) GetStoreId() uint64 {
@@ -821,7 +886,7 @@ type SplitHistory_Ancestor struct {
 
 func (x *SplitHistory_Ancestor) Reset() {
 	*x = SplitHistory_Ancestor{}
-	mi := &file_clusterpb_split_proto_msgTypes[11]
+	mi := &file_clusterpb_split_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +898,7 @@ func (x *SplitHistory_Ancestor) String() string {
 func (*SplitHistory_Ancestor) ProtoMessage() {}
 
 func (x *SplitHistory_Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_split_proto_msgTypes[11]
+	mi := &file_clusterpb_split_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +986,12 @@ const file_clusterpb_split_proto_rawDesc = "" +
 	"\x0forigin_start_id\x18\x04 \x01(\x04R\roriginStartId\"K\n" +
 	"\vMergeSource\x12&\n" +
 	"\x0ftarget_store_id\x18\x01 \x01(\x04R\rtargetStoreId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"J\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"o\n" +
+	"\fMergeHistory\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"J\n" +
 	"\rMergeRedirect\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"/\n" +
@@ -945,7 +1015,7 @@ func file_clusterpb_split_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_split_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clusterpb_split_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_clusterpb_split_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_clusterpb_split_proto_goTypes = []any{
 	(Preparation)(0),               // 0: bulkmover.cluster.v1.Preparation
 	(*RangeDescriptor)(nil),        // 1: bulkmover.cluster.v1.RangeDescriptor
@@ -957,20 +1027,21 @@ var file_clusterpb_split_proto_goTypes = []any{
 	(*PreparationStatus)(nil),      // 7: bulkmover.cluster.v1.PreparationStatus
 	(*MergePartitions)(nil),        // 8: bulkmover.cluster.v1.MergePartitions
 	(*MergeSource)(nil),            // 9: bulkmover.cluster.v1.MergeSource
-	(*MergeRedirect)(nil),          // 10: bulkmover.cluster.v1.MergeRedirect
-	(*ReleaseMergeSource)(nil),     // 11: bulkmover.cluster.v1.ReleaseMergeSource
-	(*SplitHistory_Ancestor)(nil),  // 12: bulkmover.cluster.v1.SplitHistory.Ancestor
-	(*messagepb.RangeBounds)(nil),  // 13: bulkmover.v1.RangeBounds
-	(*messagepb.AtomicPrefix)(nil), // 14: bulkmover.v1.AtomicPrefix
-	(*Summary)(nil),                // 15: bulkmover.cluster.v1.Summary
+	(*MergeHistory)(nil),           // 10: bulkmover.cluster.v1.MergeHistory
+	(*MergeRedirect)(nil),          // 11: bulkmover.cluster.v1.MergeRedirect
+	(*ReleaseMergeSource)(nil),     // 12: bulkmover.cluster.v1.ReleaseMergeSource
+	(*SplitHistory_Ancestor)(nil),  // 13: bulkmover.cluster.v1.SplitHistory.Ancestor
+	(*messagepb.RangeBounds)(nil),  // 14: bulkmover.v1.RangeBounds
+	(*messagepb.AtomicPrefix)(nil), // 15: bulkmover.v1.AtomicPrefix
+	(*Summary)(nil),                // 16: bulkmover.cluster.v1.Summary
 }
 var file_clusterpb_split_proto_depIdxs = []int32{
-	13, // 0: bulkmover.cluster.v1.RangeDescriptor.bounds:type_name -> bulkmover.v1.RangeBounds
-	14, // 1: bulkmover.cluster.v1.RangeDescriptor.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	12, // 2: bulkmover.cluster.v1.SplitHistory.ancestors:type_name -> bulkmover.cluster.v1.SplitHistory.Ancestor
-	14, // 3: bulkmover.cluster.v1.SplitPartition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	14, // 4: bulkmover.cluster.v1.SetAtomicPrefix.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	15, // 5: bulkmover.cluster.v1.DigestCorrection.difference:type_name -> bulkmover.cluster.v1.Summary
+	14, // 0: bulkmover.cluster.v1.RangeDescriptor.bounds:type_name -> bulkmover.v1.RangeBounds
+	15, // 1: bulkmover.cluster.v1.RangeDescriptor.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	13, // 2: bulkmover.cluster.v1.SplitHistory.ancestors:type_name -> bulkmover.cluster.v1.SplitHistory.Ancestor
+	15, // 3: bulkmover.cluster.v1.SplitPartition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	15, // 4: bulkmover.cluster.v1.SetAtomicPrefix.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	16, // 5: bulkmover.cluster.v1.DigestCorrection.difference:type_name -> bulkmover.cluster.v1.Summary
 	5,  // 6: bulkmover.cluster.v1.AdjustDigest.correction:type_name -> bulkmover.cluster.v1.DigestCorrection
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
@@ -991,7 +1062,7 @@ func file_clusterpb_split_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_split_proto_rawDesc), len(file_clusterpb_split_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

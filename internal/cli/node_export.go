@@ -14,7 +14,6 @@ import (
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/salvage"
 	"github.com/porchester-graph/bulkmover/move/digest"
@@ -124,7 +123,7 @@ func exportSalvagedPartition(in *invocation, directory *salvage.Directory, reque
 		}
 		if bounds := state.Bounds; bounds != nil {
 			fmt.Fprintf(in.stderr, "This is only the range %s of partition %q. Export each of the others by its own name.\n",
-				bounds.Format(), messagepb.GetPartitionName(name))
+				bounds.Format(), partitions[index].GetPartitionName())
 		}
 		// A failure of the scan must not keep the readable records from being written.
 		var scanErr error

@@ -28,6 +28,8 @@ type Catalog struct {
 	state *clusterpb.Catalog
 	// registryDigest is HashGroupIDs of the data groups in state.Registry.
 	registryDigest uint64
+	// removedStore is the record of the latest Effect.RemovedStoreID. It is no part of the replicated state.
+	removedStore *clusterpb.StoreRecord
 }
 
 // Effect tells the replica what an accepted command requires of its stores.
@@ -113,6 +115,9 @@ func (c *Catalog) Apply(index uint64, command *clusterpb.Command) (Effect, error
 		retainUntilUnixMs, holdUntilUnixMs := c.recordStoreCommand(effect.SecondStoreID, index)
 		effect.RetainChangesUntilUnixMs = max(effect.RetainChangesUntilUnixMs, retainUntilUnixMs)
 		effect.HoldChangesUntilUnixMs = max(effect.HoldChangesUntilUnixMs, holdUntilUnixMs)
+	}
+	if effect.RemovedStoreID != 0 {
+		c.removedStore = c.state.Stores[effect.RemovedStoreID]
 	}
 	c.removeStoreRecord(effect.RemovedStoreID)
 	return effect, nil

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -14,7 +13,7 @@ import (
 // so a fence never returns, and a move does not need to carry it.
 func encodeFence(record *clusterpb.PartitionRecord, fenceIndex uint64) []byte {
 	fence := make([]byte, 0, messagepb.FenceBytes)
-	fence = binary.BigEndian.AppendUint64(fence, cmp.Or(record.Incoming.GetId(), record.StoreId))
+	fence = binary.BigEndian.AppendUint64(fence, getOwningOperationID(record))
 	return binary.BigEndian.AppendUint64(fence, fenceIndex)
 }
 

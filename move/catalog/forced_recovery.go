@@ -90,9 +90,9 @@ func (c *Catalog) classifyCopy(command *clusterpb.ApplyDirectoryOwnership, name 
 	return epoch, true, isAssigned && !c.isWiderThanAssigned(command, name, record)
 }
 
-// getOwningOperationID returns the ID of the move or the creation that brought the partition of record here.
+// getOwningOperationID returns the ID of the move, creation, split or merge that brought the partition of record here.
 func getOwningOperationID(record *clusterpb.PartitionRecord) uint64 {
-	return cmp.Or(record.GetIncoming().GetId(), record.GetStoreId())
+	return cmp.Or(record.GetIncoming().GetId(), record.GetReplayedSplitId(), record.GetStoreId())
 }
 
 // IsOwnedSinceBefore reports whether the group of record owns a copy that it had before move moveID. If that move

@@ -7,10 +7,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
-// The store of a restarted copy has the ID restartedStoreIDBase plus the restart's log index. Every other
-// store has the ID of a creation or a move, and those never get this high.
-const restartedStoreIDBase = 1e18
-
 // getIncoming returns the record of name if move id is bringing it here, and otherwise nil.
 func (c *Catalog) getIncoming(name string, id uint64) *clusterpb.PartitionRecord {
 	if record := c.state.Partitions[name]; record.GetState() == Incoming && record.Incoming.Id == id {
@@ -37,7 +33,7 @@ func (c *Catalog) beginIncoming(index uint64, command *clusterpb.BeginIncoming) 
 			if !command.PreservesKeptCopy {
 				c.endRetention(record.StoreId)
 			}
-			return c.installIncomingStore(restartedStoreIDBase+index, command), nil
+			return c.installIncomingStore(clusterpb.DeriveStoreID(index), command), nil
 		}
 		record.Incoming.Source = proto.CloneOf(command.Source)
 		return Effect{StoreID: record.StoreId}, nil

@@ -23,6 +23,7 @@ func (c *Catalog) mergePartitions(index uint64, command *clusterpb.MergePartitio
 	}
 	target, source := c.state.Stores[lower.StoreId], c.state.Stores[upper.StoreId]
 	source.MergeSource = &clusterpb.MergeSource{TargetStoreId: lower.StoreId, Index: index}
+	target.Merges = joinMergeHistories(target, source, upper.StoreId, index)
 	target.Range = &clusterpb.RangeDescriptor{
 		Bounds:       messagepb.JoinBounds(target.Range.Bounds, source.Range.Bounds),
 		AtomicPrefix: target.Range.AtomicPrefix, AtomicPrefixId: target.Range.AtomicPrefixId,

@@ -18,12 +18,16 @@ import (
 const maxAncestorCount = 8
 
 func (c *Catalog) splitPartition(index uint64, command *clusterpb.SplitPartition) (Effect, error) {
-	if upper := c.state.Stores[command.GetId()]; len(upper.GetSplits().GetAncestors()) > 0 &&
+	upperID := command.GetId()
+	if upper := c.state.Partitions[command.GetUpperPartition()]; upperID != 0 && upper.GetReplayedSplitId() == upperID {
+		upperID = upper.StoreId
+	}
+	if upper := c.state.Stores[upperID]; len(upper.GetSplits().GetAncestors()) > 0 &&
 		upper.Partition == command.UpperPartition && bytes.Equal(upper.Range.GetBounds().GetStartKey(), command.Key) {
 		if upper.MergeSource != nil {
-			return Effect{}, messagepb.NewUnavailable("store %d is the source of a merge", command.Id)
+			return Effect{}, messagepb.NewUnavailable("store %d is the source of a merge", upperID)
 		}
-		return Effect{StoreID: command.Id}, nil
+		return Effect{StoreID: upperID}, nil
 	}
 	if err := c.checkSplit(command); err != nil {
 		return Effect{}, err
@@ -33,17 +37,21 @@ func (c *Catalog) splitPartition(index uint64, command *clusterpb.SplitPartition
 	delete(c.state.Moves, record.OutgoingMoveId)
 	record.State, record.OutgoingMoveId, record.FenceIndex = Serving, 0, index
 	record.Epoch++
-	c.state.Partitions[command.UpperPartition] = &clusterpb.PartitionRecord{
+	upper := &clusterpb.PartitionRecord{
 		State: Serving, StoreId: command.Id, Epoch: record.Epoch, FenceIndex: index,
 		HighestId: max(command.Id, c.state.Partitions[command.UpperPartition].GetHighestId()),
 	}
+	if command.IsReplay && c.GetClusterVersion() >= clusterpb.ClusterVersion6 {
+		upper.StoreId, upper.ReplayedSplitId = clusterpb.DeriveStoreID(index), command.Id
+	}
+	c.state.Partitions[command.UpperPartition] = upper
 	if names := c.state.SuspendedPartitions; slices.Contains(names, command.Partition) {
 		c.state.SuspendedPartitions = slices.Compact(slices.Sorted(slices.Values(append(names, command.UpperPartition))))
 	}
-	c.state.Stores[command.Id] = splitStoreRecord(c.state.Stores[record.StoreId], record, index, command)
+	c.state.Stores[upper.StoreId] = splitStoreRecord(c.state.Stores[record.StoreId], record, index, command)
 	return Effect{
 		StoreID: record.StoreId, IsStoreCommand: true,
-		SecondStoreID: command.Id, SecondStoreBaseIndex: c.state.Stores[record.StoreId].LastIndex,
+		SecondStoreID: upper.StoreId, SecondStoreBaseIndex: c.state.Stores[record.StoreId].LastIndex,
 	}, nil
 }
 
@@ -52,8 +60,10 @@ func (c *Catalog) checkSplit(command *clusterpb.SplitPartition) error {
 	record := c.state.Partitions[name]
 	declared := c.state.Stores[record.GetStoreId()].GetRange()
 	// The directory can lack a merge that restored disks have. Such a replay names that merge or a later operation.
+	// A boundary that the directory has adopted can have the ID of that very operation, and so that of the lower store.
 	revertsMerge := c.GetClusterVersion() >= clusterpb.ClusterVersion6 && command.IsReplay &&
-		command.ParentOperationId > command.Id && command.ParentOperationId >= upper.GetHighestId()
+		command.ParentOperationId >= max(command.Id, upper.GetHighestId())
+	isStoreIDTaken := c.state.Stores[command.Id] != nil && (!revertsMerge || command.Id != command.ParentOperationId)
 	switch bounds := declared.GetBounds(); {
 	case !IsOwned(record):
 		return messagepb.NewInvalid("this group does not own partition %q", name)
@@ -61,7 +71,7 @@ func (c *Catalog) checkSplit(command *clusterpb.SplitPartition) error {
 		return messagepb.NewInvalid("this group does not own partition %q through operation %d", name, command.ParentOperationId)
 	case command.Id <= upper.GetHighestId() && !revertsMerge || !command.IsReplay && command.Id <= c.getHighestID(command.UpperPartition):
 		return messagepb.NewInvalid("split %d of partition %q has ended", command.Id, name)
-	case command.UpperPartition == "" || upper.GetState() != Absent || c.state.Stores[command.Id] != nil:
+	case command.UpperPartition == "" || upper.GetState() != Absent || isStoreIDTaken:
 		return messagepb.NewInvalid("upper_partition %q or store %d is not vacant", command.UpperPartition, command.Id)
 	case !bounds.ContainsKey(command.Key) || bytes.Equal(command.Key, bounds.GetStartKey()):
 		return messagepb.NewInvalid("key %.64q is not inside the range from %.64q to %.64q of partition %q",

@@ -176,7 +176,7 @@ func TestForcedRecoveryKeepsBothParts(t *testing.T) {
 	c.requireAccepted(newReplayedSplit("p", 5, "m"))
 	c.requireEffect(ownership, Effect{})
 	c.requireAccepted(newKeyedWrite("p", "a"))
-	if quarantined := c.GetInventory().QuarantinedPartitions; !slices.Equal(quarantined, []string{"m"}) || c.GetStore(5) == nil {
+	if quarantined := c.GetInventory().QuarantinedPartitions; !slices.Equal(quarantined, []string{"m"}) || c.GetStore(c.GetPartition("m").StoreId) == nil {
 		t.Fatalf("the quarantined partitions are %q, expected the upper part", quarantined)
 	}
 }

@@ -29,7 +29,8 @@ func ApplySplit(state *clusterpb.StoreState, storeID, index uint64, split *clust
 		KeyCount:     scaleByMillionths(summary.EstimateKeyCount(), split.UpperMillionths),
 		LogicalBytes: scaleByMillionths(summary.EstimateLogicalBytes(), split.UpperMillionths),
 	}
-	if storeID == split.Id {
+	// The lower store can have the ID of a replayed split only if that is the ID of its owning operation.
+	if storeID == clusterpb.DeriveStoreID(index) || storeID == split.Id && split.Id != split.ParentOperationId {
 		state.Bounds = &messagepb.RangeBounds{StartKey: split.Key, EndKey: state.Bounds.GetEndKey()}
 		summary.KeyCount, summary.LogicalBytes, summary.DigestHigh, summary.DigestLow = upper.KeyCount, upper.LogicalBytes, 0, 0
 	} else {

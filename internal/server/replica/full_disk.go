@@ -74,7 +74,7 @@ func (r *Replica) callListRemovedStores(
 }
 
 // ListRemovedStores answers runEarlyStoreRemoval. It lists no store of a caller whose catalog is not an earlier state of
-// this one.
+// this one, and none whose records the group still serves after a split or a merge that the caller lacks.
 func (r *Replica) ListRemovedStores(
 	ctx context.Context, request *clusterpb.ListRemovedStoresRequest,
 ) (*clusterpb.ListRemovedStoresResponse, error) {
@@ -86,7 +86,9 @@ func (r *Replica) ListRemovedStores(
 		class := current.ClassifyPosition(request.Applied.GetIndex(), request.Applied.GetTerm(), appliedIndex)
 		response.IsHistoryConfirmed = class == catalog.PositionConfirmed
 		if response.IsHistoryConfirmed || class == catalog.PositionUnverified {
-			response.StoreIds = slices.DeleteFunc(request.StoreIds, func(id uint64) bool { return current.GetStore(id) != nil })
+			response.StoreIds = slices.DeleteFunc(request.StoreIds, func(id uint64) bool {
+				return current.GetStore(id) != nil || current.HasSuccessorAfter(id, request.Applied.GetIndex())
+			})
 		}
 	})
 	return response, nil

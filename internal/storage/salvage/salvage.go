@@ -19,10 +19,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 	"github.com/porchester-graph/bulkmover/internal/server/replica"
 	"github.com/porchester-graph/bulkmover/internal/storage/partition"
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
@@ -46,6 +48,7 @@ type Directory struct {
 	log                      *raftlog.Log
 	catalog                  *catalog.Catalog
 	histories                storeHistories
+	retainedCopies           []Partition
 }
 
 // Open locks the data directory at path. Its copies go into temporaryParent; "" selects the system's default.
@@ -60,6 +63,9 @@ func Open(path, temporaryParent string) (_ *Directory, err error) {
 	}
 	if d.temporaryDirectory, err = os.MkdirTemp(temporaryParent, "bulkmover-salvage-"); err == nil {
 		err = d.replayLog()
+	}
+	if err == nil {
+		d.retainedCopies, err = d.listRetainedCopies()
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -131,10 +137,21 @@ type Partition struct {
 	KeptMoveID uint64 `json:"kept_move_id"`
 	// IsPartlyReversed marks a kept copy to which a reverse move may have applied some of those writes.
 	IsPartlyReversed bool `json:"partly_reversed"`
-	// IsSuperseded marks the old copy that a full repair was replacing. It is read as it is, without the log.
+	// IsSuperseded marks the old copy that a full repair was replacing. It is read as it is, without the log. If a split or a
+	// merge has ended its range, Name is "PARTITION@stores/DIRECTORY", or "@stores/DIRECTORY" if the catalog cannot tell.
 	IsSuperseded bool `json:"superseded"`
 
 	storeID uint64
+	// retainedPath is set for the copy of an ended range.
+	retainedPath string
+}
+
+// GetPartitionName returns the partition that the copy is a range of, or "" if that is unknown.
+func (p Partition) GetPartitionName() string {
+	if p.retainedPath != "" {
+		return strings.TrimSuffix(p.Name, "@"+p.retainedPath)
+	}
+	return messagepb.GetPartitionName(p.Name)
 }
 
 // IsOldCopy reports whether the copy is known to lack writes, so that it must be used only on request.
@@ -145,7 +162,7 @@ func (p Partition) getRelativePath() string {
 	if p.IsSuperseded {
 		path += partition.SupersededSuffix
 	}
-	return path
+	return cmp.Or(p.retainedPath, path)
 }
 
 // ListPartitions returns the copies in order of name, the newest of each partition first. It omits one that a running
@@ -174,6 +191,7 @@ func (d *Directory) ListPartitions() []Partition {
 			partitions = append(partitions, superseded)
 		}
 	}
+	partitions = append(partitions, d.retainedCopies...)
 	slices.SortStableFunc(partitions, func(a, b Partition) int { return cmp.Compare(a.Name, b.Name) })
 	return partitions
 }

@@ -141,7 +141,7 @@ func (c *testCluster) salvageRecords(nodeID uint64) (exported map[string]string,
 	c.requireNoError(err)
 	defer directory.Close()
 	exported = map[string]string{}
-	for _, selected := range directory.ListPartitions() {
+	for _, selected := range slices.DeleteFunc(directory.ListPartitions(), salvage.Partition.IsOldCopy) {
 		c.requireNoError(directory.ReadPartition(c.newContext(), selected, func(view *partition.View) error {
 			return view.ScanReadable(c.t.Context(), func(key, value []byte) {
 				exported[string(key)] = string(value)
