@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/rpc/transport"
@@ -194,9 +196,15 @@ func (c *testCluster) waitForSource(move *bulkmoverpb.Move) *clusterpb.OutgoingM
 func (c *testCluster) beginMove(move *bulkmoverpb.Move) {
 	c.t.Helper()
 	outgoing, id, name := c.waitForSource(move), move.Id, move.Partition
+	// Without its bounds, a moved range would overlap the others, and the next poll would quarantine one.
+	var descriptor *clusterpb.RangeDescriptor
+	source := c.groups[move.SourceGroup]
+	source.runLocked(func() {
+		descriptor = proto.CloneOf(source.catalog.GetStore(source.catalog.GetPartition(name).GetStoreId()).GetRange())
+	})
 	c.applyCommand(move.DestinationGroup,
 		&clusterpb.Command{Kind: &clusterpb.Command_BeginIncoming{BeginIncoming: &clusterpb.BeginIncoming{
-			MoveId: id, Partition: name, Epoch: outgoing.Epoch, ReversesMoveId: outgoing.Spec.ReversesMoveId,
+			MoveId: id, Partition: name, Epoch: outgoing.Epoch, ReversesMoveId: outgoing.Spec.ReversesMoveId, Range: descriptor,
 		}}})
 }
 
