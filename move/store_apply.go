@@ -73,9 +73,6 @@ func (c *StoreReplica) applyCommand(store Store, entry storemachine.Entry) error
 	case *clusterpb.Command_Ingest:
 		return c.applyIngest(store, entry.Index, kind.Ingest)
 	case *clusterpb.Command_SplitPartition:
-		if err := c.cloneForMergedStore(store, entry.Index, kind.SplitPartition); err != nil {
-			return err
-		}
 		return c.applySplit(store, entry.Index, kind.SplitPartition)
 	case *clusterpb.Command_MergePartitions:
 		return c.applyMerge(store, entry.Index)

@@ -141,7 +141,7 @@ func (c *StoreReplica) applyRepair(ctx context.Context, request *clusterpb.Apply
 	}
 	if peer := request.SplitState; peer.GetSplitIndex() > store.GetState().SplitIndex {
 		narrow := func(state *clusterpb.StoreState) error { return storemachine.NarrowForRepair(state, peer) }
-		if err := c.narrowStore(store, peer.SplitIndex, narrow); err != nil {
+		if err := c.narrowStore(store, peer.SplitIndex, 0, narrow); err != nil {
 			return err
 		}
 	}

@@ -1,9 +1,6 @@
 package move
 
-import (
-	"github.com/porchester-graph/bulkmover/api/clusterpb"
-	"github.com/porchester-graph/bulkmover/move/catalog"
-)
+import "github.com/porchester-graph/bulkmover/move/catalog"
 
 // A replica deletes a store, or a superseded one, only once its own copy of each catalog.Successor holds the records that it
 // takes from that store, durably and verified. Until then the files stay without a StoreReplica, for an export from this disk.
@@ -48,25 +45,4 @@ func (c *StoreReplica) isSupersededStoreNeeded() (isNeeded bool) {
 		isNeeded = c.replica.hasPendingSuccessor(current, c.id, c.supersededIndex.Load())
 	})
 	return isNeeded
-}
-
-// cloneForMergedStore leaves the clone for the upper store of the split at index, if a merge has ended that store before this
-// replica applies the split. The split would otherwise delete the only records here of the merge's upper range.
-func (c *StoreReplica) cloneForMergedStore(store Store, index uint64, split *clusterpb.SplitPartition) error {
-	id, isNeeded := split.Id, false
-	if split.IsReplay {
-		id = clusterpb.DeriveStoreID(index)
-	}
-	c.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
-		record := current.GetStore(id)
-		isNeeded = id != c.id && (record == nil || record.MergeSource != nil) && c.replica.hasPendingSuccessor(current, id, 0)
-	})
-	storage, canSplit := c.replica.getSplittingStorage()
-	if !isNeeded || !canSplit {
-		return nil
-	}
-	mutex := c.replica.getCloneMutex(id)
-	mutex.Lock()
-	defer mutex.Unlock()
-	return storage.CloneStore(store, id)
 }

@@ -68,13 +68,13 @@ func (r *Replica) removeClone(id uint64) error {
 	return storage.RemoveClone(r.ctx, id, pacing.Unlimited{})
 }
 
-// narrowStore applies update, which narrows store by the splits through splitIndex.
-func (c *StoreReplica) narrowStore(store Store, splitIndex uint64, update func(*clusterpb.StoreState) error) error {
+// narrowStore applies update, which narrows store by the splits through splitIndex. upperID is as in cloneForSplitOffStores.
+func (c *StoreReplica) narrowStore(store Store, splitIndex, upperID uint64, update func(*clusterpb.StoreState) error) error {
 	splittable, canSplit := store.(SplittableStore)
 	if !canSplit {
 		return errCannotSplit
 	}
-	if err := c.cloneForSplitOffStores(store, splitIndex); err != nil {
+	if err := c.cloneForSplitOffStores(store, splitIndex, upperID); err != nil {
 		return err
 	}
 	return splittable.Narrow(update)
@@ -85,7 +85,11 @@ func (c *StoreReplica) applySplit(store Store, index uint64, split *clusterpb.Sp
 	if prepared := c.takePreparation(clusterpb.Preparation_PREPARATION_SPLIT, c.usable.Load()); prepared != nil {
 		defer prepared.Close()
 	}
-	err := c.narrowStore(store, index, func(state *clusterpb.StoreState) error {
+	upperID := split.Id
+	if split.IsReplay {
+		upperID = clusterpb.DeriveStoreID(index)
+	}
+	err := c.narrowStore(store, index, upperID, func(state *clusterpb.StoreState) error {
 		return storemachine.ApplySplit(state, c.id, index, split)
 	})
 	if err == nil {
@@ -94,12 +98,17 @@ func (c *StoreReplica) applySplit(store Store, index uint64, split *clusterpb.Sp
 	return err
 }
 
-// cloneForSplitOffStores leaves a clone of store for each store that a split through splitIndex has taken from it.
-func (c *StoreReplica) cloneForSplitOffStores(store Store, splitIndex uint64) error {
+// cloneForSplitOffStores leaves a clone of store for each store that a split through splitIndex has taken from it. upperID
+// is the new store of the split at splitIndex, or 0 if that is unknown.
+func (c *StoreReplica) cloneForSplitOffStores(store Store, splitIndex, upperID uint64) error {
 	var ids []uint64
 	state := store.GetState()
 	c.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 		ids = current.ListSplitOffStores(c.id, state.SplitIndex, splitIndex)
+		// A merge can have ended the upper store already. The clone then has the only records here of that merge's upper range.
+		if upperID != 0 && upperID != c.id && current.GetStore(upperID) == nil && c.replica.hasPendingSuccessor(current, upperID, 0) {
+			ids = append(ids, upperID)
+		}
 	})
 	if len(ids) == 0 || len(state.Coverage) == 0 {
 		return nil
@@ -130,7 +139,7 @@ func (c *StoreReplica) cloneIfRemoved() {
 	if store == nil || c.isDamaged.Load() || c.replica.ctx.Err() != nil || c.replica.GetCopy(c.id) != nil {
 		return
 	}
-	if err := c.cloneForSplitOffStores(store, math.MaxUint64); err != nil {
+	if err := c.cloneForSplitOffStores(store, math.MaxUint64, 0); err != nil {
 		c.logger.Warn("cloning a removed store failed; its parts are copied from the peers", "error", err)
 	}
 }
