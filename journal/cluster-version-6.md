@@ -18,6 +18,7 @@ A model read the whole difference between the two commits. The tests at the end 
 | `MoveSpec.creation_id`, `BeginIncoming.creation_id` | `AuthorizeCommand` clears it, and the mover copies it. |
 | `ApplyDirectoryOwnership.aborts_undecided_moves` | `recoverFromGroups`, by the group's own version |
 | `AdoptControlStart.rebuild_id`, `QuarantinePartition.is_incoming` | They follow a rebuild, which is refused. |
+| `Write.redirect`, and the result that it stores | `RedirectWriteID` is refused, and a refused batch only looks its result up. |
 | `SetClusterVersion` to 6 | The finalization checks every member. |
 
 One old command had a new result: a replayed `SplitPartition` may revert a merge, and so passed a fence that version 5 enforces. `checkSplit` asks the catalog's version.
@@ -45,13 +46,14 @@ One old command had a new result: a replayed `SplitPartition` may revert a merge
 | `Backup.ReadFile` was removed, and `Backup.UploadChunk` had another protocol under the same name | No backup, restore or load worked between the releases. Both methods are back, the new upload is `UploadFile`, and a command uses the new ones from version 6 on. |
 | The `Backup` service after the finalization | It would have refused the release's command, which then retried in silence. A command applies no entry, so the service keeps accepting version 5. |
 | `chooses_group` | The release discards it, and refuses group 0. It is refused below version 6, so that the result does not depend on who leads. |
-| `Restore.group` | The command falls back to the group that it named. |
+| `Restore.group` | The command keeps the group that it named. At first it did so only for `BeginRestore`, and a renewal that won a race left it waiting for group 0. |
 | `MergePartition`, the balancer's methods, `RebuildControlGroup`, `SpareRegistry` | New methods, which the release refuses. The command line names the finalization. A spare retries. |
 | `RemoveNodeRequest.requires_learner` | It must not be ignored. Only the planner sends it, at version 6. |
 | `control_rebuild_id`, `includes_catalog`, `requested_preparation`, `Refusal.is_merged` | They need a rebuild, a preparation or a merge. |
 | `is_abort_late`, `accepted_restore_count`, `is_shutting_down`, `is_changing_members`, `reached_node_ids`, `blocked_ms`, `forwarder_timeout_ms`, `time_scale`, the follower reads' `slowdown`, a write's `bounds`, the new status fields | Ignoring one gives the release's own behavior. |
 | `MultiGetRequest.requests_change_token` and `change_token` | The response echoes a token. Without one, the client compares the range's versions. |
 | `Route.creation_id`, `OwnedPartition.creation_id`, `Partition.is_lost`, `cluster_permit` | Their zero values mean the earlier release, or no evidence. |
+| Write positions that name their range | A node returns them from version 6 on. A client treats them as opaque. |
 | A late abort's `RevokeIncoming` | A command of version 4. |
 
 The two released streams are the one second implementation, about 200 lines. The alternative was a time without backups in each upgrade. They can go with the support for version 5.

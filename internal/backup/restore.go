@@ -115,6 +115,7 @@ func (r *restore) sendUpdate(ctx context.Context, action bulkmoverpb.UpdateResto
 		Name: r.options.Name, Id: r.latest.Load().Id, Action: action, TimeoutMs: r.options.getTimeoutMs(),
 	})
 	if err == nil {
+		updated.Group = r.latest.Load().Group // As in the response of BeginRestore, it can be missing.
 		r.latest.Store(updated)
 	} else if refusal := bulkmoverpb.GetRefusal(err); refusal != nil && !refusal.IsRetryable() {
 		return rejectedError{err}
