@@ -19,3 +19,13 @@ after the latest request, which the mover renews, and until the store has no que
 a new method, `RecordUse`.
 
 **Test.** `TestFileOfTwoItemsOutlastsTheFirstCommand`.
+
+## A committed file that every replica has lost
+
+That also aborted the move after a minute. The mover now starts the copy again in a new store, once, so the move ends without an operator. A second loss, or a damaged table, still aborts it.
+
+The whole partition is sent again. The file alone cannot be: its command names a checksum, and the snapshot that it came from has ended. The command cannot be skipped either, because a
+replica that is down may have applied it. That would need a replicated command which voids the ingest and discards such a replica's copy, and was not built.
+
+**Tests.** `TestMoveStartsAgainWhenAFileIsLostEverywhere`, the same with changing movers, and `TestMoveAbortsWhenAFileIsLostEverywhereTwice`. The first two, and the test of an outdated copy with lost
+files, required the abort before. With the same faults they now require the commit.

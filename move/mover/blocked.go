@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// lostFileTimeout is how long every replica may be blocked before the move aborts.
+	// lostFileTimeout is how long every replica may be blocked before the move starts again or aborts.
 	lostFileTimeout = time.Minute
 	// A copy that has not been reported for maxBlockedReportGap may have advanced meanwhile.
 	maxBlockedReportGap = 10 * time.Second

@@ -112,12 +112,29 @@ func (m *Mover) isStoreReplaced() bool {
 }
 
 // detectLostFile aborts the move if the destination has given it up, or if every replica is blocked: it can neither
-// apply the move nor restore its damage.
+// apply the move nor restore its damage. The first lost file restarts the copy instead.
 func (m *Mover) detectLostFile() {
 	if incoming := m.destination.latest.Partition.GetIncoming(); incoming.GetId() == m.move.Spec.Id && incoming.Failure != "" {
 		m.abortMove("the destination gave the move up: %s", incoming.Failure)
 	}
-	if m.isEveryReplicaBlocked() {
+	if m.isEveryReplicaBlocked() && !m.restartAfterLostFile() {
 		m.abandonStore("no replica of group %d has been able to apply the move for %s: a staged file is lost, or a table is damaged", m.move.Spec.Destination.Id, lostFileTimeout)
 	}
+}
+
+// restartAfterLostFile restarts a copy whose replicas are all blocked. It returns false if damage may be the cause, or if the
+// store is not the move's first. A committed file cannot be exported again by itself, because its snapshot has ended.
+func (m *Mover) restartAfterLostFile() (isRestarting bool) {
+	hasDamage := func(replica *transfer.WatchedReplica) bool { return replica.Report.GetHasDamagedTable() }
+	if slices.ContainsFunc(m.destination.watcher.Replicas, hasDamage) {
+		return false
+	}
+	storeID, record := m.session.GetConfig().ReceiverStoreID, m.destination.latest.Partition
+	if record.GetState() == catalog.Incoming && record.StoreId != storeID {
+		return true // The reports describe the store that a restart has replaced.
+	}
+	if isRestarting = storeID == m.move.Spec.Id; isRestarting {
+		m.restartCopy()
+	}
+	return isRestarting
 }

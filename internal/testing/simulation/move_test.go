@@ -76,7 +76,7 @@ func TestReverseMoveSendsOnlyChanges(t *testing.T) {
 }
 
 // The only holders of a committed file lose it, and the third replica, wiped, cannot rejoin meanwhile.
-func TestMoveAbortsWhenAFileIsLostEverywhere(t *testing.T) {
+func TestMoveStartsAgainWhenAFileIsLostEverywhere(t *testing.T) {
 	runScenario(t, newConfig(1, 30), requestInterval, func(s *simulation) {
 		held := s.holdCalls(func(_ *node, request proto.Message) bool {
 			return len(asCommand(request).GetIngest().GetTransfer().GetChunks()) > 0
@@ -91,11 +91,11 @@ func TestMoveAbortsWhenAFileIsLostEverywhere(t *testing.T) {
 		deliverCalls(*held)
 		s.runFor(time.Second)
 		restart()
-		s.waitForAbort(move, "a staged file is lost")
+		s.waitForCommit(move, 3*time.Minute)
 	})
 }
 
-func TestMoveAbortsWhenAFileIsLostEverywhereAlthoughItsMoverChanges(t *testing.T) {
+func TestMoveStartsAgainWhenAFileIsLostEverywhereAlthoughItsMoverChanges(t *testing.T) {
 	runScenario(t, newConfig(1, 30), 100*time.Millisecond, func(s *simulation) {
 		held := s.holdCalls(func(_ *node, request proto.Message) bool {
 			return len(asCommand(request).GetIngest().GetTransfer().GetChunks()) > 0
@@ -113,7 +113,29 @@ func TestMoveAbortsWhenAFileIsLostEverywhereAlthoughItsMoverChanges(t *testing.T
 			}
 			move.source.getLeader().transferLeadership()
 		}
-		s.waitUntil("the move has ended", 10*time.Second, func() bool { return move.hasEnded })
+		s.waitForCommit(move, 10*time.Second)
+	})
+}
+
+func TestMoveAbortsWhenAFileIsLostEverywhereTwice(t *testing.T) {
+	runScenario(t, newConfig(1, 30), requestInterval, func(s *simulation) {
+		var move *moveRecord
+		for attempt := range 2 {
+			held := s.holdCalls(func(_ *node, request proto.Message) bool {
+				ingest := asCommand(request).GetIngest()
+				return len(ingest.GetTransfer().GetChunks()) > 0 && (attempt == 0 || ingest.StoreId != move.spec.Id)
+			})
+			if attempt == 0 {
+				move = s.startFirstMove(&bulkmoverpb.MoveOptions{})
+			}
+			s.waitUntil("a chunk is proposed", 2*time.Minute, func() bool { return len(*held) > 0 })
+			s.runFor(time.Second)
+			for _, n := range move.destination.nodes {
+				clear(n.staging)
+			}
+			s.interceptCall = nil
+			deliverCalls(*held)
+		}
 		s.waitForAbort(move, "a staged file is lost")
 	})
 }

@@ -97,10 +97,6 @@ func TestOutdatedCopyOfAnArrivingStoreLetsItsMoveEnd(t *testing.T) {
 			s.pollUntil("a repair has finished", time.Minute, func() bool { return s.counts["repair finished"] > 0 })
 			s.requireEvents("outdated copy read")
 			move.setPaused(false)
-			if areFilesLost {
-				s.waitForAbort(move, "a staged file is lost")
-				return
-			}
 			s.waitUntil("the move has ended", 5*time.Minute, func() bool { return move.hasEnded })
 			if move.abortReason != "" {
 				s.failf("the move aborted: %s", move.abortReason)
