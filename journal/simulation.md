@@ -60,7 +60,7 @@ No run found a lost write, a wrong read or a second owner. Seeds refer to the co
 | Found by | Bug | Fix |
 | --- | --- | --- |
 | Seed 347 (236 stalled alike) | Staged files of dropped commands were kept because the copy was not idle. They filled the 1 GiB limit, so the repair could never stage a file, and the cutover waited for that replica forever. | `storecopy`: a copy under repair counts as idle. |
-| Seed 973 | A committed file was lost on two replicas and the third was wiped. It could not rejoin while they lagged, and the mover aborted only if all three were live. | `mover`: abort after a minute in which a majority is live and no replica can apply. `TestMoveAbortsWhenAFileIsLostEverywhere` |
+| Seed 973 | A committed file was lost on two replicas and the third was wiped. It could not rejoin while they lagged, and the mover aborted only if all three were live. | `mover`: abort after a minute in which a majority is live and no replica can apply. `TestMoveStartsAgainWhenAFileIsLostEverywhere` |
 | Seed 2492 | A follower under repair that reached only the leader never saw a durable majority, so its log grew without bound. | `replica`: truncate as far as a peer has. The first version compared first log indexes, which a restored snapshot raises too; peers now report their own truncations. `TestLogOfACutOffRepairingFollowerIsBounded` |
 | Seeds 3716, 6727, 7304, 7506, 9547, 9718 | A mover with a stale catalog repeated a decided command once per round trip and filled the log. A real node stops its movers with its leadership, so this needs a second bug. | `mover`: a decided command is not sent again. `TestStaleMoverDoesNotRepeatADecidedCommand` |
 | Seeds 5, 30, 39 | Two replicas lose power and forget that a promotion is committed, and the third is wiped. Nobody can be elected, although a majority has the whole log. | `replica`: sync the commit index of a membership change. The model assumes that; it does not test it. |
