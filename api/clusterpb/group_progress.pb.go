@@ -352,8 +352,14 @@ type GetGroupProgressRequest struct {
 	OffersToken bool   `protobuf:"varint,422,opt,name=offers_token,json=offersToken,proto3" json:"offers_token,omitempty"`
 	// GroupInventory.registry_digest for registry, which lacks its data groups after an answer with this known_registry_digest.
 	RegistryDigest uint64 `protobuf:"fixed64,251,opt,name=registry_digest,json=registryDigest,proto3" json:"registry_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With log_end: GroupInventory.control_rebuild_id there.
+	ControlRebuildId uint64 `protobuf:"varint,650,opt,name=control_rebuild_id,json=controlRebuildId,proto3" json:"control_rebuild_id,omitempty"`
+	// With fence_reason and log_end: the members there, and the IDs of the learners among them. With forming_incarnation:
+	// the nodes with forming_node_ids.
+	Members       []*messagepb.NodeAddress `protobuf:"bytes,651,rep,name=members,proto3" json:"members,omitempty"`
+	LearnerIds    []uint64                 `protobuf:"varint,652,rep,packed,name=learner_ids,json=learnerIds,proto3" json:"learner_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetGroupProgressRequest) Reset() {
@@ -519,6 +525,27 @@ func (x *GetGroupProgressRequest) GetRegistryDigest() uint64 {
 	return 0
 }
 
+func (x *GetGroupProgressRequest) GetControlRebuildId() uint64 {
+	if x != nil {
+		return x.ControlRebuildId
+	}
+	return 0
+}
+
+func (x *GetGroupProgressRequest) GetMembers() []*messagepb.NodeAddress {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *GetGroupProgressRequest) GetLearnerIds() []uint64 {
+	if x != nil {
+		return x.LearnerIds
+	}
+	return nil
+}
+
 var File_clusterpb_group_progress_proto protoreflect.FileDescriptor
 
 const file_clusterpb_group_progress_proto_rawDesc = "" +
@@ -552,7 +579,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x15known_registry_digest\x18\xfa\x01 \x01(\x06R\x13knownRegistryDigest\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xda\a\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe1\b\n" +
 	"\x17GetGroupProgressRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -575,7 +602,11 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"replica_id\x18\xa4\x03 \x01(\x04R\treplicaId\x12\x1a\n" +
 	"\bstart_id\x18\xa5\x03 \x01(\x04R\astartId\x12\"\n" +
 	"\foffers_token\x18\xa6\x03 \x01(\bR\voffersToken\x12(\n" +
-	"\x0fregistry_digest\x18\xfb\x01 \x01(\x06R\x0eregistryDigest\x1aC\n" +
+	"\x0fregistry_digest\x18\xfb\x01 \x01(\x06R\x0eregistryDigest\x12-\n" +
+	"\x12control_rebuild_id\x18\x8a\x05 \x01(\x04R\x10controlRebuildId\x124\n" +
+	"\amembers\x18\x8b\x05 \x03(\v2\x19.bulkmover.v1.NodeAddressR\amembers\x12 \n" +
+	"\vlearner_ids\x18\x8c\x05 \x03(\x04R\n" +
+	"learnerIds\x1aC\n" +
 	"\x15WitnessedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x17\n" +
@@ -613,12 +644,13 @@ var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	8, // 3: bulkmover.cluster.v1.GetGroupProgressRequest.registry:type_name -> bulkmover.v1.GroupRegistry
 	5, // 4: bulkmover.cluster.v1.GetGroupProgressRequest.witnessed_indexes:type_name -> bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntry
 	9, // 5: bulkmover.cluster.v1.GetGroupProgressRequest.latest_origin:type_name -> bulkmover.v1.OperationOrigin
-	0, // 6: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 6: bulkmover.cluster.v1.GetGroupProgressRequest.members:type_name -> bulkmover.v1.NodeAddress
+	0, // 7: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_group_progress_proto_init() }

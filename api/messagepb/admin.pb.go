@@ -328,9 +328,11 @@ type ClusterStatus struct {
 	// While cluster_version is below max_cluster_version: the members that prevent FinalizeUpgrade.
 	UpgradeBlockers []*UpgradeBlocker `protobuf:"bytes,62,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty"`
 	// The nodes without a group that the control leader has heard from, in order of ID.
-	Spares        []*SpareStatus `protobuf:"bytes,590,rep,name=spares,proto3" json:"spares,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Spares []*SpareStatus `protobuf:"bytes,590,rep,name=spares,proto3" json:"spares,omitempty"`
+	// Why groups can lack a data group, as beside empty control disks; empty otherwise.
+	IncompleteReason string `protobuf:"bytes,650,opt,name=incomplete_reason,json=incompleteReason,proto3" json:"incomplete_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -417,6 +419,13 @@ func (x *ClusterStatus) GetSpares() []*SpareStatus {
 		return x.Spares
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetIncompleteReason() string {
+	if x != nil {
+		return x.IncompleteReason
+	}
+	return ""
 }
 
 // SpareStatus describes a node that waits to replace a dead one.
@@ -989,8 +998,10 @@ type GroupInventory struct {
 	ControlRebuildId uint64 `protobuf:"varint,620,opt,name=control_rebuild_id,json=controlRebuildId,proto3" json:"control_rebuild_id,omitempty"`
 	// The partitions, stores and moves of the group's catalog. Only a rebuild of the control group requests it.
 	EncodedCatalog []byte `protobuf:"bytes,621,opt,name=encoded_catalog,json=encodedCatalog,proto3" json:"encoded_catalog,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With owned_partitions: by name, the ID of the partition's creation for each incoming copy that has it.
+	IncomingCreationIds map[string]uint64 `protobuf:"bytes,650,rep,name=incoming_creation_ids,json=incomingCreationIds,proto3" json:"incoming_creation_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupInventory) Reset() {
@@ -1163,6 +1174,13 @@ func (x *GroupInventory) GetEncodedCatalog() []byte {
 	return nil
 }
 
+func (x *GroupInventory) GetIncomingCreationIds() map[string]uint64 {
+	if x != nil {
+		return x.IncomingCreationIds
+	}
+	return nil
+}
+
 // GroupRegistry is the copy of the cluster's list of groups that each data group stores. It tells a control group with
 // old disks which groups its records lack.
 type GroupRegistry struct {
@@ -1172,6 +1190,7 @@ type GroupRegistry struct {
 	// In order of ID.
 	ControlNodes []*NodeAddress `protobuf:"bytes,2,rep,name=control_nodes,json=controlNodes,proto3" json:"control_nodes,omitempty"`
 	// Each data group that has been given a creation or a move, by ID, with the nodes that it had when it was added here.
+	// Those are only addresses at which to look for the group.
 	DataGroups    map[uint64]*GroupRegistry_NodeList `protobuf:"bytes,3,rep,name=data_groups,json=dataGroups,proto3" json:"data_groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4380,14 +4399,16 @@ type GroupInventory_OwnedPartition struct {
 	// Absent for all keys.
 	Bounds *RangeBounds `protobuf:"bytes,340,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// Equal for two ranges only if they are from one creation. It can differ although they are, and is 0 from an earlier release.
-	CreationId    uint64 `protobuf:"varint,640,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CreationId uint64 `protobuf:"varint,640,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	// Whether creation_id is the ID of the partition's creation, and not that of a later move or split.
+	IsCreationKnown bool `protobuf:"varint,641,opt,name=is_creation_known,json=isCreationKnown,proto3" json:"is_creation_known,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupInventory_OwnedPartition) Reset() {
 	*x = GroupInventory_OwnedPartition{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +4420,7 @@ func (x *GroupInventory_OwnedPartition) String() string {
 func (*GroupInventory_OwnedPartition) ProtoMessage() {}
 
 func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[51]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4433,7 @@ func (x *GroupInventory_OwnedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInventory_OwnedPartition.ProtoReflect.Descriptor instead.
 func (*GroupInventory_OwnedPartition) Descriptor() ([]byte, []int) {
-	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11, 3}
+	return file_bulkmoverpb_admin_proto_rawDescGZIP(), []int{11, 4}
 }
 
 func (x *GroupInventory_OwnedPartition) GetOperationId() uint64 {
@@ -4443,6 +4464,13 @@ func (x *GroupInventory_OwnedPartition) GetCreationId() uint64 {
 	return 0
 }
 
+func (x *GroupInventory_OwnedPartition) GetIsCreationKnown() bool {
+	if x != nil {
+		return x.IsCreationKnown
+	}
+	return false
+}
+
 type GroupRegistry_NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*NodeAddress         `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -4452,7 +4480,7 @@ type GroupRegistry_NodeList struct {
 
 func (x *GroupRegistry_NodeList) Reset() {
 	*x = GroupRegistry_NodeList{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +4492,7 @@ func (x *GroupRegistry_NodeList) String() string {
 func (*GroupRegistry_NodeList) ProtoMessage() {}
 
 func (x *GroupRegistry_NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[53]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +4529,7 @@ type Verification_Replica struct {
 
 func (x *Verification_Replica) Reset() {
 	*x = Verification_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4513,7 +4541,7 @@ func (x *Verification_Replica) String() string {
 func (*Verification_Replica) ProtoMessage() {}
 
 func (x *Verification_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[54]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4571,7 +4599,7 @@ type MoveProgress_Replica struct {
 
 func (x *MoveProgress_Replica) Reset() {
 	*x = MoveProgress_Replica{}
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[55]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4611,7 @@ func (x *MoveProgress_Replica) String() string {
 func (*MoveProgress_Replica) ProtoMessage() {}
 
 func (x *MoveProgress_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_bulkmoverpb_admin_proto_msgTypes[55]
+	mi := &file_bulkmoverpb_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4638,7 +4666,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rhistory_group\x18\x01 \x01(\x04R\fhistoryGroup\"\x9e\x03\n" +
+	"\rhistory_group\x18\x01 \x01(\x04R\fhistoryGroup\"\xcc\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x121\n" +
@@ -4648,7 +4676,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18= \x01(\rR\x11maxClusterVersion\x12G\n" +
 	"\x10upgrade_blockers\x18> \x03(\v2\x1c.bulkmover.v1.UpgradeBlockerR\x0fupgradeBlockers\x122\n" +
-	"\x06spares\x18\xce\x04 \x03(\v2\x19.bulkmover.v1.SpareStatusR\x06spares\"\xe3\x01\n" +
+	"\x06spares\x18\xce\x04 \x03(\v2\x19.bulkmover.v1.SpareStatusR\x06spares\x12,\n" +
+	"\x11incomplete_reason\x18\x8a\x05 \x01(\tR\x10incompleteReason\"\xe3\x01\n" +
 	"\vSpareStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4693,7 +4722,7 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\rreplica_bytes\x18\xce\x04 \x01(\x04R\freplicaBytes\x127\n" +
 	"\x17replacement_wait_reason\x18\xcf\x04 \x01(\tR\x15replacementWaitReason\x122\n" +
 	"\x14replacement_forecast\x18\xc6\x05 \x01(\tR\x13replacementForecast\x125\n" +
-	"\x16accepted_restore_count\x18\xec\x04 \x01(\x04R\x14acceptedRestoreCount\"\xf5\v\n" +
+	"\x16accepted_restore_count\x18\xec\x04 \x01(\x04R\x14acceptedRestoreCount\"\xd6\r\n" +
 	"\x0eGroupInventory\x120\n" +
 	"\x14highest_operation_id\x18\x01 \x01(\x04R\x12highestOperationId\x126\n" +
 	"\x17highest_sequence_number\x18\x02 \x01(\x04R\x15highestSequenceNumber\x12\x1f\n" +
@@ -4716,7 +4745,8 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x0fregistry_digest\x18\xfd\x01 \x01(\x06R\x0eregistryDigest\x12Z\n" +
 	"\x0fincoming_bounds\x18\xd4\x02 \x03(\v20.bulkmover.v1.GroupInventory.IncomingBoundsEntryR\x0eincomingBounds\x12-\n" +
 	"\x12control_rebuild_id\x18\xec\x04 \x01(\x04R\x10controlRebuildId\x12(\n" +
-	"\x0fencoded_catalog\x18\xed\x04 \x01(\fR\x0eencodedCatalog\x1aB\n" +
+	"\x0fencoded_catalog\x18\xed\x04 \x01(\fR\x0eencodedCatalog\x12j\n" +
+	"\x15incoming_creation_ids\x18\x8a\x05 \x03(\v25.bulkmover.v1.GroupInventory.IncomingCreationIdsEntryR\x13incomingCreationIds\x1aB\n" +
 	"\x14IncomingMoveIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1ao\n" +
@@ -4725,13 +4755,17 @@ const file_bulkmoverpb_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2+.bulkmover.v1.GroupInventory.OwnedPartitionR\x05value:\x028\x01\x1a\\\n" +
 	"\x13IncomingBoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x05value:\x028\x01\x1a\x9f\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x05value:\x028\x01\x1aF\n" +
+	"\x18IncomingCreationIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a\xcc\x01\n" +
 	"\x0eOwnedPartition\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x04R\voperationId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12 \n" +
 	"\vcreation_id\x18\x80\x05 \x01(\x04R\n" +
-	"creationId\"\xf0\x02\n" +
+	"creationId\x12+\n" +
+	"\x11is_creation_known\x18\x81\x05 \x01(\bR\x0fisCreationKnown\"\xf0\x02\n" +
 	"\rGroupRegistry\x12/\n" +
 	"\x13control_incarnation\x18\x01 \x01(\x04R\x12controlIncarnation\x12>\n" +
 	"\rcontrol_nodes\x18\x02 \x03(\v2\x19.bulkmover.v1.NodeAddressR\fcontrolNodes\x12L\n" +
@@ -5118,7 +5152,7 @@ func file_bulkmoverpb_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bulkmoverpb_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_bulkmoverpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_bulkmoverpb_admin_proto_goTypes = []any{
 	(MoveState)(0),                        // 0: bulkmover.v1.MoveState
 	(UpdateRestoreRequest_Action)(0),      // 1: bulkmover.v1.UpdateRestoreRequest.Action
@@ -5173,27 +5207,28 @@ var file_bulkmoverpb_admin_proto_goTypes = []any{
 	nil,                                   // 50: bulkmover.v1.GroupInventory.IncomingMoveIdsEntry
 	nil,                                   // 51: bulkmover.v1.GroupInventory.OwnedPartitionsEntry
 	nil,                                   // 52: bulkmover.v1.GroupInventory.IncomingBoundsEntry
-	(*GroupInventory_OwnedPartition)(nil), // 53: bulkmover.v1.GroupInventory.OwnedPartition
-	nil,                                   // 54: bulkmover.v1.GroupRegistry.DataGroupsEntry
-	(*GroupRegistry_NodeList)(nil),        // 55: bulkmover.v1.GroupRegistry.NodeList
-	(*Verification_Replica)(nil),          // 56: bulkmover.v1.Verification.Replica
-	(*MoveProgress_Replica)(nil),          // 57: bulkmover.v1.MoveProgress.Replica
-	(*RangeBounds)(nil),                   // 58: bulkmover.v1.RangeBounds
-	(*AtomicPrefix)(nil),                  // 59: bulkmover.v1.AtomicPrefix
-	(*SetAtomicPrefixRequest)(nil),        // 60: bulkmover.v1.SetAtomicPrefixRequest
-	(*SampleKeysRequest)(nil),             // 61: bulkmover.v1.SampleKeysRequest
-	(*PlanSplitRequest)(nil),              // 62: bulkmover.v1.PlanSplitRequest
-	(*SplitPartitionRequest)(nil),         // 63: bulkmover.v1.SplitPartitionRequest
-	(*MergePartitionRequest)(nil),         // 64: bulkmover.v1.MergePartitionRequest
-	(*UpdateBalancerRequest)(nil),         // 65: bulkmover.v1.UpdateBalancerRequest
-	(*RebuildControlGroupRequest)(nil),    // 66: bulkmover.v1.RebuildControlGroupRequest
-	(*Route)(nil),                         // 67: bulkmover.v1.Route
-	(*ListRangesResponse)(nil),            // 68: bulkmover.v1.ListRangesResponse
-	(*KeySample)(nil),                     // 69: bulkmover.v1.KeySample
-	(*SplitPlan)(nil),                     // 70: bulkmover.v1.SplitPlan
-	(*BalancerStatus)(nil),                // 71: bulkmover.v1.BalancerStatus
-	(*BalancerSettings)(nil),              // 72: bulkmover.v1.BalancerSettings
-	(*ControlRebuildReport)(nil),          // 73: bulkmover.v1.ControlRebuildReport
+	nil,                                   // 53: bulkmover.v1.GroupInventory.IncomingCreationIdsEntry
+	(*GroupInventory_OwnedPartition)(nil), // 54: bulkmover.v1.GroupInventory.OwnedPartition
+	nil,                                   // 55: bulkmover.v1.GroupRegistry.DataGroupsEntry
+	(*GroupRegistry_NodeList)(nil),        // 56: bulkmover.v1.GroupRegistry.NodeList
+	(*Verification_Replica)(nil),          // 57: bulkmover.v1.Verification.Replica
+	(*MoveProgress_Replica)(nil),          // 58: bulkmover.v1.MoveProgress.Replica
+	(*RangeBounds)(nil),                   // 59: bulkmover.v1.RangeBounds
+	(*AtomicPrefix)(nil),                  // 60: bulkmover.v1.AtomicPrefix
+	(*SetAtomicPrefixRequest)(nil),        // 61: bulkmover.v1.SetAtomicPrefixRequest
+	(*SampleKeysRequest)(nil),             // 62: bulkmover.v1.SampleKeysRequest
+	(*PlanSplitRequest)(nil),              // 63: bulkmover.v1.PlanSplitRequest
+	(*SplitPartitionRequest)(nil),         // 64: bulkmover.v1.SplitPartitionRequest
+	(*MergePartitionRequest)(nil),         // 65: bulkmover.v1.MergePartitionRequest
+	(*UpdateBalancerRequest)(nil),         // 66: bulkmover.v1.UpdateBalancerRequest
+	(*RebuildControlGroupRequest)(nil),    // 67: bulkmover.v1.RebuildControlGroupRequest
+	(*Route)(nil),                         // 68: bulkmover.v1.Route
+	(*ListRangesResponse)(nil),            // 69: bulkmover.v1.ListRangesResponse
+	(*KeySample)(nil),                     // 70: bulkmover.v1.KeySample
+	(*SplitPlan)(nil),                     // 71: bulkmover.v1.SplitPlan
+	(*BalancerStatus)(nil),                // 72: bulkmover.v1.BalancerStatus
+	(*BalancerSettings)(nil),              // 73: bulkmover.v1.BalancerSettings
+	(*ControlRebuildReport)(nil),          // 74: bulkmover.v1.ControlRebuildReport
 }
 var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	12, // 0: bulkmover.v1.ClusterStatus.groups:type_name -> bulkmover.v1.GroupStatus
@@ -5210,116 +5245,117 @@ var file_bulkmoverpb_admin_proto_depIdxs = []int32{
 	14, // 11: bulkmover.v1.GroupInventory.registry:type_name -> bulkmover.v1.GroupRegistry
 	44, // 12: bulkmover.v1.GroupInventory.latest_origin:type_name -> bulkmover.v1.OperationOrigin
 	52, // 13: bulkmover.v1.GroupInventory.incoming_bounds:type_name -> bulkmover.v1.GroupInventory.IncomingBoundsEntry
-	34, // 14: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
-	54, // 15: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
-	18, // 16: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
-	17, // 17: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
-	16, // 18: bulkmover.v1.NodeStatus.waiting_log:type_name -> bulkmover.v1.WaitingLog
-	19, // 19: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
-	58, // 20: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
-	59, // 21: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	20, // 22: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
-	20, // 23: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
-	56, // 24: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
-	25, // 25: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
-	58, // 26: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
-	0,  // 27: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
-	57, // 28: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
-	26, // 29: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
-	27, // 30: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
-	58, // 31: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
-	26, // 32: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
-	28, // 33: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
-	34, // 34: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
-	34, // 35: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
-	59, // 36: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
-	45, // 37: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
-	1,  // 38: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
-	34, // 39: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
-	53, // 40: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
-	58, // 41: bulkmover.v1.GroupInventory.IncomingBoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
-	58, // 42: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
-	55, // 43: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
-	34, // 44: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
-	4,  // 45: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
-	4,  // 46: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
-	2,  // 47: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
-	5,  // 48: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
-	2,  // 49: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
-	9,  // 50: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
-	21, // 51: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
-	22, // 52: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
-	23, // 53: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
-	22, // 54: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
-	36, // 55: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
-	22, // 56: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
-	60, // 57: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
-	61, // 58: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
-	62, // 59: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
-	63, // 60: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
-	64, // 61: bulkmover.v1.Admin.MergePartition:input_type -> bulkmover.v1.MergePartitionRequest
-	46, // 62: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
-	47, // 63: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
-	49, // 64: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
-	29, // 65: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
-	29, // 66: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
-	30, // 67: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
-	31, // 68: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
-	33, // 69: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
-	30, // 70: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
-	2,  // 71: bulkmover.v1.Admin.GetBalancerStatus:input_type -> bulkmover.v1.Empty
-	65, // 72: bulkmover.v1.Admin.UpdateBalancer:input_type -> bulkmover.v1.UpdateBalancerRequest
-	35, // 73: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
-	37, // 74: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
-	40, // 75: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
-	38, // 76: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
-	39, // 77: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
-	66, // 78: bulkmover.v1.Admin.RebuildControlGroup:input_type -> bulkmover.v1.RebuildControlGroupRequest
-	41, // 79: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
-	42, // 80: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
-	43, // 81: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
-	67, // 82: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
-	68, // 83: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
-	67, // 84: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
-	6,  // 85: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
-	3,  // 86: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
-	10, // 87: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
-	20, // 88: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
-	20, // 89: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
-	24, // 90: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
-	2,  // 91: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
-	2,  // 92: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
-	25, // 93: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
-	20, // 94: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
-	69, // 95: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
-	70, // 96: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
-	20, // 97: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
-	20, // 98: bulkmover.v1.Admin.MergePartition:output_type -> bulkmover.v1.Partition
-	48, // 99: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
-	48, // 100: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
-	2,  // 101: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
-	28, // 102: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
-	28, // 103: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
-	28, // 104: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
-	32, // 105: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
-	28, // 106: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
-	28, // 107: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
-	71, // 108: bulkmover.v1.Admin.GetBalancerStatus:output_type -> bulkmover.v1.BalancerStatus
-	72, // 109: bulkmover.v1.Admin.UpdateBalancer:output_type -> bulkmover.v1.BalancerSettings
-	12, // 110: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
-	12, // 111: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
-	2,  // 112: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
-	12, // 113: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
-	12, // 114: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
-	73, // 115: bulkmover.v1.Admin.RebuildControlGroup:output_type -> bulkmover.v1.ControlRebuildReport
-	12, // 116: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
-	12, // 117: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
-	12, // 118: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
-	82, // [82:119] is the sub-list for method output_type
-	45, // [45:82] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	53, // 14: bulkmover.v1.GroupInventory.incoming_creation_ids:type_name -> bulkmover.v1.GroupInventory.IncomingCreationIdsEntry
+	34, // 15: bulkmover.v1.GroupRegistry.control_nodes:type_name -> bulkmover.v1.NodeAddress
+	55, // 16: bulkmover.v1.GroupRegistry.data_groups:type_name -> bulkmover.v1.GroupRegistry.DataGroupsEntry
+	18, // 17: bulkmover.v1.NodeStatus.scrub:type_name -> bulkmover.v1.ScrubStatus
+	17, // 18: bulkmover.v1.NodeStatus.usage:type_name -> bulkmover.v1.ProcessUsage
+	16, // 19: bulkmover.v1.NodeStatus.waiting_log:type_name -> bulkmover.v1.WaitingLog
+	19, // 20: bulkmover.v1.Partition.load:type_name -> bulkmover.v1.Load
+	59, // 21: bulkmover.v1.Partition.bounds:type_name -> bulkmover.v1.RangeBounds
+	60, // 22: bulkmover.v1.Partition.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	20, // 23: bulkmover.v1.Partition.ranges:type_name -> bulkmover.v1.Partition
+	20, // 24: bulkmover.v1.ListPartitionsResponse.partitions:type_name -> bulkmover.v1.Partition
+	57, // 25: bulkmover.v1.Verification.replicas:type_name -> bulkmover.v1.Verification.Replica
+	25, // 26: bulkmover.v1.Verification.ranges:type_name -> bulkmover.v1.Verification
+	59, // 27: bulkmover.v1.Verification.bounds:type_name -> bulkmover.v1.RangeBounds
+	0,  // 28: bulkmover.v1.MoveProgress.state:type_name -> bulkmover.v1.MoveState
+	58, // 29: bulkmover.v1.MoveProgress.replicas:type_name -> bulkmover.v1.MoveProgress.Replica
+	26, // 30: bulkmover.v1.Move.options:type_name -> bulkmover.v1.MoveOptions
+	27, // 31: bulkmover.v1.Move.progress:type_name -> bulkmover.v1.MoveProgress
+	59, // 32: bulkmover.v1.Move.bounds:type_name -> bulkmover.v1.RangeBounds
+	26, // 33: bulkmover.v1.StartMoveRequest.options:type_name -> bulkmover.v1.MoveOptions
+	28, // 34: bulkmover.v1.ListMovesResponse.moves:type_name -> bulkmover.v1.Move
+	34, // 35: bulkmover.v1.AddGroupRequest.nodes:type_name -> bulkmover.v1.NodeAddress
+	34, // 36: bulkmover.v1.ReplaceNodeRequest.new_node:type_name -> bulkmover.v1.NodeAddress
+	60, // 37: bulkmover.v1.RestoreContent.atomic_prefix:type_name -> bulkmover.v1.AtomicPrefix
+	45, // 38: bulkmover.v1.BeginRestoreRequest.content:type_name -> bulkmover.v1.RestoreContent
+	1,  // 39: bulkmover.v1.UpdateRestoreRequest.action:type_name -> bulkmover.v1.UpdateRestoreRequest.Action
+	34, // 40: bulkmover.v1.Restore.nodes:type_name -> bulkmover.v1.NodeAddress
+	54, // 41: bulkmover.v1.GroupInventory.OwnedPartitionsEntry.value:type_name -> bulkmover.v1.GroupInventory.OwnedPartition
+	59, // 42: bulkmover.v1.GroupInventory.IncomingBoundsEntry.value:type_name -> bulkmover.v1.RangeBounds
+	59, // 43: bulkmover.v1.GroupInventory.OwnedPartition.bounds:type_name -> bulkmover.v1.RangeBounds
+	56, // 44: bulkmover.v1.GroupRegistry.DataGroupsEntry.value:type_name -> bulkmover.v1.GroupRegistry.NodeList
+	34, // 45: bulkmover.v1.GroupRegistry.NodeList.nodes:type_name -> bulkmover.v1.NodeAddress
+	4,  // 46: bulkmover.v1.Directory.Lookup:input_type -> bulkmover.v1.LookupRequest
+	4,  // 47: bulkmover.v1.Directory.ListRanges:input_type -> bulkmover.v1.LookupRequest
+	2,  // 48: bulkmover.v1.Directory.GetControlRoute:input_type -> bulkmover.v1.Empty
+	5,  // 49: bulkmover.v1.Admin.GetStatus:input_type -> bulkmover.v1.GetStatusRequest
+	2,  // 50: bulkmover.v1.Admin.GetSequenceNumber:input_type -> bulkmover.v1.Empty
+	9,  // 51: bulkmover.v1.Admin.FinalizeUpgrade:input_type -> bulkmover.v1.FinalizeUpgradeRequest
+	21, // 52: bulkmover.v1.Admin.CreatePartition:input_type -> bulkmover.v1.CreatePartitionRequest
+	22, // 53: bulkmover.v1.Admin.GetPartition:input_type -> bulkmover.v1.PartitionRequest
+	23, // 54: bulkmover.v1.Admin.ListPartitions:input_type -> bulkmover.v1.ListPartitionsRequest
+	22, // 55: bulkmover.v1.Admin.DropPartition:input_type -> bulkmover.v1.PartitionRequest
+	36, // 56: bulkmover.v1.Admin.DiscardCopy:input_type -> bulkmover.v1.DiscardCopyRequest
+	22, // 57: bulkmover.v1.Admin.VerifyPartition:input_type -> bulkmover.v1.PartitionRequest
+	61, // 58: bulkmover.v1.Admin.SetAtomicPrefix:input_type -> bulkmover.v1.SetAtomicPrefixRequest
+	62, // 59: bulkmover.v1.Admin.SampleKeys:input_type -> bulkmover.v1.SampleKeysRequest
+	63, // 60: bulkmover.v1.Admin.PlanSplit:input_type -> bulkmover.v1.PlanSplitRequest
+	64, // 61: bulkmover.v1.Admin.SplitPartition:input_type -> bulkmover.v1.SplitPartitionRequest
+	65, // 62: bulkmover.v1.Admin.MergePartition:input_type -> bulkmover.v1.MergePartitionRequest
+	46, // 63: bulkmover.v1.Admin.BeginRestore:input_type -> bulkmover.v1.BeginRestoreRequest
+	47, // 64: bulkmover.v1.Admin.UpdateRestore:input_type -> bulkmover.v1.UpdateRestoreRequest
+	49, // 65: bulkmover.v1.Admin.RecordBackup:input_type -> bulkmover.v1.RecordBackupRequest
+	29, // 66: bulkmover.v1.Admin.StartMove:input_type -> bulkmover.v1.StartMoveRequest
+	29, // 67: bulkmover.v1.Admin.StartRangeMove:input_type -> bulkmover.v1.StartMoveRequest
+	30, // 68: bulkmover.v1.Admin.GetMove:input_type -> bulkmover.v1.MoveRequest
+	31, // 69: bulkmover.v1.Admin.ListMoves:input_type -> bulkmover.v1.ListMovesRequest
+	33, // 70: bulkmover.v1.Admin.UpdateMove:input_type -> bulkmover.v1.UpdateMoveRequest
+	30, // 71: bulkmover.v1.Admin.CancelMove:input_type -> bulkmover.v1.MoveRequest
+	2,  // 72: bulkmover.v1.Admin.GetBalancerStatus:input_type -> bulkmover.v1.Empty
+	66, // 73: bulkmover.v1.Admin.UpdateBalancer:input_type -> bulkmover.v1.UpdateBalancerRequest
+	35, // 74: bulkmover.v1.Admin.AddGroup:input_type -> bulkmover.v1.AddGroupRequest
+	37, // 75: bulkmover.v1.Admin.SetGroupDraining:input_type -> bulkmover.v1.SetGroupDrainingRequest
+	40, // 76: bulkmover.v1.Admin.RemoveGroup:input_type -> bulkmover.v1.RemoveGroupRequest
+	38, // 77: bulkmover.v1.Admin.AcceptRestore:input_type -> bulkmover.v1.AcceptRestoreRequest
+	39, // 78: bulkmover.v1.Admin.RebuildGroup:input_type -> bulkmover.v1.RebuildGroupRequest
+	67, // 79: bulkmover.v1.Admin.RebuildControlGroup:input_type -> bulkmover.v1.RebuildControlGroupRequest
+	41, // 80: bulkmover.v1.Admin.ReplaceNode:input_type -> bulkmover.v1.ReplaceNodeRequest
+	42, // 81: bulkmover.v1.Admin.RemoveNode:input_type -> bulkmover.v1.RemoveNodeRequest
+	43, // 82: bulkmover.v1.Admin.TransferLeader:input_type -> bulkmover.v1.TransferLeaderRequest
+	68, // 83: bulkmover.v1.Directory.Lookup:output_type -> bulkmover.v1.Route
+	69, // 84: bulkmover.v1.Directory.ListRanges:output_type -> bulkmover.v1.ListRangesResponse
+	68, // 85: bulkmover.v1.Directory.GetControlRoute:output_type -> bulkmover.v1.Route
+	6,  // 86: bulkmover.v1.Admin.GetStatus:output_type -> bulkmover.v1.ClusterStatus
+	3,  // 87: bulkmover.v1.Admin.GetSequenceNumber:output_type -> bulkmover.v1.GetSequenceNumberResponse
+	10, // 88: bulkmover.v1.Admin.FinalizeUpgrade:output_type -> bulkmover.v1.FinalizeUpgradeResponse
+	20, // 89: bulkmover.v1.Admin.CreatePartition:output_type -> bulkmover.v1.Partition
+	20, // 90: bulkmover.v1.Admin.GetPartition:output_type -> bulkmover.v1.Partition
+	24, // 91: bulkmover.v1.Admin.ListPartitions:output_type -> bulkmover.v1.ListPartitionsResponse
+	2,  // 92: bulkmover.v1.Admin.DropPartition:output_type -> bulkmover.v1.Empty
+	2,  // 93: bulkmover.v1.Admin.DiscardCopy:output_type -> bulkmover.v1.Empty
+	25, // 94: bulkmover.v1.Admin.VerifyPartition:output_type -> bulkmover.v1.Verification
+	20, // 95: bulkmover.v1.Admin.SetAtomicPrefix:output_type -> bulkmover.v1.Partition
+	70, // 96: bulkmover.v1.Admin.SampleKeys:output_type -> bulkmover.v1.KeySample
+	71, // 97: bulkmover.v1.Admin.PlanSplit:output_type -> bulkmover.v1.SplitPlan
+	20, // 98: bulkmover.v1.Admin.SplitPartition:output_type -> bulkmover.v1.Partition
+	20, // 99: bulkmover.v1.Admin.MergePartition:output_type -> bulkmover.v1.Partition
+	48, // 100: bulkmover.v1.Admin.BeginRestore:output_type -> bulkmover.v1.Restore
+	48, // 101: bulkmover.v1.Admin.UpdateRestore:output_type -> bulkmover.v1.Restore
+	2,  // 102: bulkmover.v1.Admin.RecordBackup:output_type -> bulkmover.v1.Empty
+	28, // 103: bulkmover.v1.Admin.StartMove:output_type -> bulkmover.v1.Move
+	28, // 104: bulkmover.v1.Admin.StartRangeMove:output_type -> bulkmover.v1.Move
+	28, // 105: bulkmover.v1.Admin.GetMove:output_type -> bulkmover.v1.Move
+	32, // 106: bulkmover.v1.Admin.ListMoves:output_type -> bulkmover.v1.ListMovesResponse
+	28, // 107: bulkmover.v1.Admin.UpdateMove:output_type -> bulkmover.v1.Move
+	28, // 108: bulkmover.v1.Admin.CancelMove:output_type -> bulkmover.v1.Move
+	72, // 109: bulkmover.v1.Admin.GetBalancerStatus:output_type -> bulkmover.v1.BalancerStatus
+	73, // 110: bulkmover.v1.Admin.UpdateBalancer:output_type -> bulkmover.v1.BalancerSettings
+	12, // 111: bulkmover.v1.Admin.AddGroup:output_type -> bulkmover.v1.GroupStatus
+	12, // 112: bulkmover.v1.Admin.SetGroupDraining:output_type -> bulkmover.v1.GroupStatus
+	2,  // 113: bulkmover.v1.Admin.RemoveGroup:output_type -> bulkmover.v1.Empty
+	12, // 114: bulkmover.v1.Admin.AcceptRestore:output_type -> bulkmover.v1.GroupStatus
+	12, // 115: bulkmover.v1.Admin.RebuildGroup:output_type -> bulkmover.v1.GroupStatus
+	74, // 116: bulkmover.v1.Admin.RebuildControlGroup:output_type -> bulkmover.v1.ControlRebuildReport
+	12, // 117: bulkmover.v1.Admin.ReplaceNode:output_type -> bulkmover.v1.GroupStatus
+	12, // 118: bulkmover.v1.Admin.RemoveNode:output_type -> bulkmover.v1.GroupStatus
+	12, // 119: bulkmover.v1.Admin.TransferLeader:output_type -> bulkmover.v1.GroupStatus
+	83, // [83:120] is the sub-list for method output_type
+	46, // [46:83] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_bulkmoverpb_admin_proto_init() }
@@ -5339,7 +5375,7 @@ func file_bulkmoverpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulkmoverpb_admin_proto_rawDesc), len(file_bulkmoverpb_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -76,9 +75,13 @@ func (c *Catalog) ReportInventory(request *clusterpb.GetGroupStatusRequest) *mes
 // AddInventoryDetails adds the owned partitions and the outgoing moves to inventory.
 func (c *Catalog) AddInventoryDetails(inventory *messagepb.GroupInventory) {
 	inventory.OwnedPartitions = c.GetOwnedPartitions()
-	inventory.IncomingBounds = map[string]*messagepb.RangeBounds{}
+	inventory.IncomingBounds, inventory.IncomingCreationIds = map[string]*messagepb.RangeBounds{}, map[string]uint64{}
 	for name := range inventory.IncomingMoveIds {
-		if bounds := c.state.Stores[c.state.Partitions[name].GetStoreId()].GetRange().GetBounds(); bounds != nil {
+		store := c.state.Stores[c.state.Partitions[name].GetStoreId()]
+		if store.GetCreationId() != 0 {
+			inventory.IncomingCreationIds[name] = store.CreationId
+		}
+		if bounds := store.GetRange().GetBounds(); bounds != nil {
 			inventory.IncomingBounds[name] = proto.CloneOf(bounds)
 		}
 	}
@@ -90,14 +93,25 @@ func (c *Catalog) GetOwnedPartitions() map[string]*messagepb.GroupInventory_Owne
 	owned := map[string]*messagepb.GroupInventory_OwnedPartition{}
 	for _, name := range c.ListPartitions(Serving, Frozen) {
 		record := c.state.Partitions[name]
-		store, firstStoreID := c.state.Stores[record.StoreId], record.StoreId
-		if ancestors := store.Splits.GetAncestors(); len(ancestors) > 0 {
-			firstStoreID = ancestors[len(ancestors)-1].StoreId
-		}
+		store := c.state.Stores[record.StoreId]
+		creationID, isCreationKnown := traceCreation(record, store)
 		owned[name] = &messagepb.GroupInventory_OwnedPartition{
 			OperationId: getOwningOperationID(record), Epoch: record.Epoch, Bounds: store.Range.GetBounds(),
-			CreationId: cmp.Or(store.CreationId, firstStoreID),
+			CreationId: creationID, IsCreationKnown: isCreationKnown,
 		}
 	}
 	return owned
+}
+
+// traceCreation returns OwnedPartition.creation_id and is_creation_known for record, which owns store.
+func traceCreation(record *clusterpb.PartitionRecord, store *clusterpb.StoreRecord) (id uint64, isKnown bool) {
+	if store.CreationId != 0 {
+		return store.CreationId, true
+	}
+	id, arrival, ancestors := record.StoreId, record.Incoming, store.Splits.GetAncestors()
+	if len(ancestors) > 0 {
+		id, arrival = ancestors[len(ancestors)-1].StoreId, store.OriginMove
+	}
+	// A restore from a backup arrives without a source.
+	return id, len(ancestors) < maxAncestorCount && (arrival == nil || arrival.Source == nil && arrival.Id == id)
 }

@@ -179,7 +179,11 @@ func (c *Catalog) createPartition(command *clusterpb.CreatePartition) (Effect, e
 	if err := c.checkStoreCount(command.MaxStoreCount); err != nil {
 		return Effect{}, err
 	}
-	return c.installStore(name, &clusterpb.PartitionRecord{State: Serving, StoreId: id, Epoch: 1, HighestId: id}), nil
+	effect := c.installStore(name, &clusterpb.PartitionRecord{State: Serving, StoreId: id, Epoch: 1, HighestId: id})
+	if c.GetClusterVersion() >= clusterpb.ClusterVersion6 {
+		c.state.Stores[id].CreationId = id
+	}
+	return effect, nil
 }
 
 func (c *Catalog) dropPartition(command *clusterpb.DropPartition) (Effect, error) {

@@ -36,7 +36,7 @@ func (d *decision) reconcileGroups() Actions {
 		d.recoverFromDirectory(waitingIDs[0], survey[waitingIDs[0]])
 	case len(waitingIDs) > 0 && d.IsOld && len(d.groupIDs) >= len(d.Groups.ListGroupIDs()):
 		d.recoverFromGroups(waitingIDs)
-	case (len(d.groupIDs) > 1 || len(waitingIDs) == 0) && slices.ContainsFunc(groupByOverlap(survey.listClaims()), hasConflict):
+	case (len(d.groupIDs) > 1 || len(waitingIDs) == 0) && slices.ContainsFunc(d.groupByConflict(survey.listClaims()), hasConflict):
 		return d.resolveConflicts()
 	case d.IsRebuilding && len(waitingIDs) == 0 && len(d.groupIDs) >= len(d.Groups.ListGroupIDs()):
 		return d.rebuildRecords()
@@ -45,6 +45,26 @@ func (d *decision) reconcileGroups() Actions {
 }
 
 func hasConflict(cluster []Claim) bool { return len(cluster) > 1 }
+
+// groupByConflict is groupByOverlap. Old records can lack a drop, so under them the claims of a name that are from
+// different creations form one set.
+func (d *decision) groupByConflict(claims []Claim) (clusters [][]Claim) {
+	if !d.IsOld {
+		return groupByOverlap(claims)
+	}
+	byPartition := map[string][]Claim{}
+	for _, claim := range slices.Concat(groupByOverlap(claims)...) {
+		byPartition[claim.Partition] = append(byPartition[claim.Partition], claim)
+	}
+	for _, partition := range slices.Sorted(maps.Keys(byPartition)) {
+		if ranges := byPartition[partition]; newCreationSpan(ranges...).isMixed() {
+			clusters = append(clusters, ranges)
+		} else {
+			clusters = append(clusters, groupByOverlap(ranges)...)
+		}
+	}
+	return clusters
+}
 
 func (s Survey) listClaims() (claims []Claim) {
 	for _, inventory := range s {
@@ -78,7 +98,7 @@ func (d *decision) resolveConflicts() Actions {
 		})
 	}
 	var quarantines []Proposal
-	for _, cluster := range slices.DeleteFunc(groupByOverlap(claims), func(cluster []Claim) bool { return !hasConflict(cluster) }) {
+	for _, cluster := range slices.DeleteFunc(d.groupByConflict(claims), func(cluster []Claim) bool { return !hasConflict(cluster) }) {
 		owners, superseded := d.selectOwners(cluster)
 		for _, owner := range owners {
 			if actions := d.recordOwner(owner); actions.HasChanges() {
@@ -112,11 +132,13 @@ func (d *decision) getRank(claim Claim) int {
 }
 
 // selectOwners returns the claims of cluster that keep their keys, and a quarantine for each other one. A claim loses all
-// of its keys to any better claim that has one of them, even if that loses too, because it is older there.
+// of its keys to any better claim that has one of them, even if that loses too, because it is older there. Under old
+// records it also loses to a better claim from another creation.
 func (d *decision) selectOwners(cluster []Claim) (owners []Claim, quarantines []Proposal) {
 	var candidates, losers []Claim
 	for _, claim := range cluster {
-		if d.isUndecided(claim) && (d.isCopyObsolete(claim.GroupID, claim.Name, claim.OperationID) || d.readSurvey(1).hasLaterMove(claim)) {
+		if d.isUndecided(claim) && (d.isCopyObsolete(claim.GroupID, claim.Name, claim.OperationID) ||
+			d.readSurvey(1).hasLaterMove(claim) || d.readSurvey(1).hasLaterCreation(claim)) {
 			losers = append(losers, claim)
 		} else {
 			candidates = append(candidates, claim)
@@ -126,7 +148,7 @@ func (d *decision) selectOwners(cluster []Claim) (owners []Claim, quarantines []
 		return cmp.Or(cmp.Compare(d.getRank(b), d.getRank(a)), cmp.Compare(b.OperationID, a.OperationID), cmp.Compare(b.Epoch, a.Epoch))
 	})
 	for index, claim := range candidates {
-		if slices.ContainsFunc(candidates[:index], claim.overlaps) {
+		if slices.ContainsFunc(candidates[:index], claim.overlaps) || d.IsOld && newCreationSpan(owners...).extend(claim).isMixed() {
 			losers = append(losers, claim)
 		} else {
 			owners = append(owners, claim)

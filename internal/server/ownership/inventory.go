@@ -3,6 +3,7 @@ package ownership
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -23,9 +24,37 @@ type Claim struct {
 	Bounds *clusterpb.KeyRange
 	// OperationID is the ID of the creation or the move that made the group the owner.
 	OperationID, Epoch uint64
-	// CreationID is OwnedPartition.creation_id.
-	CreationID uint64
+	// CreationID and IsCreationKnown are as in OwnedPartition.
+	CreationID      uint64
+	IsCreationKnown bool
 }
+
+// getKnownCreationID returns 0 if the ID of the partition's creation is unknown.
+func (c Claim) getKnownCreationID() uint64 {
+	if !c.IsCreationKnown {
+		return 0
+	}
+	return c.CreationID
+}
+
+// creationSpan summarizes claims of one Partition. Every operation on a partition precedes the next creation of its name.
+type creationSpan struct{ minOperationID, maxCreationID uint64 }
+
+func newCreationSpan(claims ...Claim) creationSpan {
+	span := creationSpan{minOperationID: math.MaxUint64}
+	for _, claim := range claims {
+		span = span.extend(claim)
+	}
+	return span
+}
+
+func (s creationSpan) extend(claim Claim) creationSpan {
+	// An unfinished split can apply to a restored range of an earlier creation, so OperationID alone does not show that.
+	return creationSpan{min(s.minOperationID, claim.OperationID, cmp.Or(claim.CreationID, claim.OperationID)), max(s.maxCreationID, claim.getKnownCreationID())}
+}
+
+// isMixed reports whether the claims are from different creations, which must never be served as one partition.
+func (s creationSpan) isMixed() bool { return s.minOperationID < s.maxCreationID }
 
 func (c Claim) overlaps(other Claim) bool {
 	return c.Partition == other.Partition && keyrange.Overlaps(toSet(c.Bounds), other.Bounds)
@@ -68,6 +97,8 @@ type Inventory struct {
 	IncomingMoveIDs map[string]uint64
 	// IncomingBounds has the bounds of those copies that lack some keys.
 	IncomingBounds map[string]*messagepb.RangeBounds
+	// IncomingCreationIDs has the known creations of those copies.
+	IncomingCreationIDs map[string]uint64
 	// OutgoingMoveIDs has each unfinished move out of the group, and each name's latest one.
 	OutgoingMoveIDs []uint64
 	// Claims is in order of name.
@@ -86,7 +117,7 @@ func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 		HighestOperationID: status.Inventory.GetHighestOperationId(), SuspendedNames: status.Inventory.GetSuspendedPartitions(),
 		IncomingMoveIDs: status.Inventory.GetIncomingMoveIds(), OutgoingMoveIDs: status.Inventory.GetOutgoingMoveIds(),
 		IncomingBounds: status.Inventory.GetIncomingBounds(), IsRecovering: status.AcceptedRestoreCount != 0,
-		ControlStartID: status.Inventory.GetControlStartId(),
+		ControlStartID: status.Inventory.GetControlStartId(), IncomingCreationIDs: status.Inventory.GetIncomingCreationIds(),
 	}
 	if encoded := status.Inventory.GetEncodedCatalog(); len(encoded) > 0 {
 		inventory.Catalog, _ = catalog.Decode(encoded) // A rebuild waits for a group without one.
@@ -94,7 +125,7 @@ func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 	for name, owned := range status.Inventory.GetOwnedPartitions() {
 		inventory.Claims = append(inventory.Claims, Claim{
 			GroupID: status.Id, Name: name, Partition: messagepb.GetPartitionName(name), Bounds: toKeyRange(owned.Bounds),
-			OperationID: owned.OperationId, Epoch: owned.Epoch, CreationID: owned.CreationId,
+			OperationID: owned.OperationId, Epoch: owned.Epoch, CreationID: owned.CreationId, IsCreationKnown: owned.IsCreationKnown,
 		})
 	}
 	slices.SortFunc(inventory.Claims, func(a, b Claim) int { return cmp.Compare(a.Name, b.Name) })
@@ -139,6 +170,20 @@ func (s Survey) hasLaterMove(claim Claim) bool {
 				if moveID > claim.OperationID && sourceID != claim.GroupID && slices.Contains(source.OutgoingMoveIDs, moveID) {
 					return true
 				}
+			}
+		}
+	}
+	return false
+}
+
+// hasLaterCreation reports whether a group has an incoming copy from a later creation of the partition of claim. Between the
+// commit and the activation of its move, no claim shows that creation.
+func (s Survey) hasLaterCreation(claim Claim) bool {
+	span := newCreationSpan(claim)
+	for _, destination := range s {
+		for name, creationID := range destination.IncomingCreationIDs {
+			if creationID > span.minOperationID && messagepb.GetPartitionName(name) == claim.Partition {
+				return true
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -91,7 +92,8 @@ func (r *Records) NewMoveSpec(record *clusterpb.MoveRecord) *clusterpb.MoveSpec 
 		Options: move.Options, Revision: record.Revision, ReversesMoveId: move.ReversesMoveId,
 	}
 	if creationID := GetCreationID(r.Entries[move.Partition]); creationID < move.Id {
-		spec.CreationId = creationID
+		// No store of the partition may precede the ID.
+		spec.CreationId = min(creationID, cmp.Or(r.Entries[messagepb.GetPartitionName(move.Partition)].GetServedOperationId(), creationID))
 	}
 	return spec
 }

@@ -62,8 +62,26 @@ func (s *simulation) listServingGroups(name string) (ids []uint64) {
 	return ids
 }
 
+// checkLineages requires that the served ranges of a partition are from one creation.
+func (s *simulation) checkLineages() {
+	lineage := -1
+	for _, g := range s.groups[1:] {
+		for _, name := range splittableRanges {
+			storeID := g.getServedStore(name)
+			if storeID == 0 {
+				continue
+			}
+			if lineage >= 0 && lineage != g.stores[storeID].lineage && !s.hasUnnoticedFault {
+				s.reportViolation("mixed partition: the served ranges of %q are from different creations", messagepb.GetPartitionName(name))
+			}
+			lineage = g.stores[storeID].lineage
+		}
+	}
+}
+
 // checkOwners requires at most one serving owner of each key.
 func (s *simulation) checkOwners() {
+	defer s.checkLineages()
 	for _, name := range s.keyNames {
 		if ids := s.listServingGroups(name); len(ids) > 1 && s.hasUnnoticedFault {
 			s.events[eventTwoOwners]++

@@ -54,6 +54,7 @@ func (p *rebuildPlan) listCandidates() map[string][]candidate {
 		found := candidate{descriptor: move.Range, storeIDs: []uint64{id}, creationID: move.Spec.CreationId, isMissing: move.Delivered, Claim: Claim{
 			GroupID: move.Spec.Destination.GetId(), Name: name, Partition: messagepb.GetPartitionName(name),
 			Bounds: toKeyRange(move.Range.GetBounds()), OperationID: id, Epoch: move.Epoch,
+			CreationID: move.Spec.CreationId, IsCreationKnown: move.Spec.CreationId != 0,
 		}}
 		if !move.Delivered {
 			found.GroupID, found.Epoch, found.openMoveID = move.sourceID, move.Epoch-1, id
@@ -79,12 +80,14 @@ func (p *rebuildPlan) adoptRanges() {
 	byPartition := p.listCandidates()
 	for _, partition := range slices.Sorted(maps.Keys(byPartition)) {
 		var owners []candidate // In key order.
+		span := newCreationSpan()
 		for _, found := range byPartition[partition] {
 			index, _ := slices.BinarySearchFunc(owners, found.Bounds.GetStart(),
 				func(owner candidate, key []byte) int { return bytes.Compare(owner.Bounds.GetStart(), key) })
 			neighbors := owners[max(index-1, 0):min(index+1, len(owners))]
-			if !slices.ContainsFunc(neighbors, func(owner candidate) bool { return owner.overlaps(found.Claim) }) {
-				owners, p.owners[found.Name] = slices.Insert(owners, index, found), found
+			extended := span.extend(found.Claim)
+			if len(owners) == 0 || !extended.isMixed() && !slices.ContainsFunc(neighbors, func(owner candidate) bool { return owner.overlaps(found.Claim) }) {
+				owners, p.owners[found.Name], span = slices.Insert(owners, index, found), found, extended
 			} else if found.isServed { // Only a preview has conflicting claims.
 				p.addFinding(messagepb.ControlRebuildReport_Finding_KIND_QUARANTINED_COPY, found.GroupID, found.Name, getBounds(found.descriptor))
 			}

@@ -25,6 +25,7 @@ func (g Group) AwaitsDirectory(inventory *Inventory) bool {
 func (d *decision) recoverFromDirectory(groupID uint64, inventory *Inventory) {
 	command := d.newDirectoryOwnership(groupID)
 	command.SuspendedPartitions = append(command.SuspendedPartitions, d.listBlockedClaimNames(inventory)...)
+	command.SuspendedPartitions = append(command.SuspendedPartitions, d.listUnsurveyedParts(groupID, inventory)...)
 	isRecovering := inventory.History.RestoreCount < command.RestoreCount
 	isCovered := func(name string) bool {
 		return (isRecovering || slices.Contains(inventory.SuspendedNames, name)) && !slices.Contains(command.SuspendedPartitions, name)
@@ -78,15 +79,43 @@ func revokeUnassignedCopies(command *clusterpb.ApplyDirectoryOwnership, inventor
 func (d *decision) isAssigned(claim Claim) bool {
 	entry := d.Entries[claim.Name]
 	return entry.GetGroup() == claim.GroupID && claim.OperationID >= d.getMinStoreOperationID(entry) &&
-		claim.isWithin(toKeyRange(entry.Bounds))
+		claim.isWithin(toKeyRange(entry.Bounds)) && !d.isRangeOfOtherCreation(claim)
+}
+
+// listUnsurveyedParts returns the names of the ranges of groupID that a split since inventory can have made from a store of
+// another creation. They are suspended, so that the next round decides about each.
+func (r *Records) listUnsurveyedParts(groupID uint64, inventory *Inventory) (names []string) {
+	for _, claim := range inventory.Claims {
+		if !r.isRangeOfOtherCreation(claim) {
+			continue
+		}
+		for _, entry := range r.Ranges[claim.Partition] {
+			isSurveyed := slices.ContainsFunc(inventory.Claims, func(other Claim) bool { return other.Name == entry.Name })
+			if entry.Group == groupID && !isSurveyed {
+				names = append(names, entry.Name)
+			}
+		}
+	}
+	return names
+}
+
+// isRangeOfOtherCreation reports whether claim is from another creation than the split partition that the directory has.
+// An unfinished split can apply to a restored range of an earlier one, and a rebuild can have missed a later one.
+func (r *Records) isRangeOfOtherCreation(claim Claim) bool {
+	lowest := r.Entries[claim.Partition]
+	if len(r.Ranges[claim.Partition]) == 0 || claim.CreationID == 0 || lowest == nil || lowest.State != clusterpb.DirectoryEntry_STATE_ACTIVE {
+		return false
+	}
+	knownID := claim.getKnownCreationID()
+	return claim.CreationID < r.getMinStoreOperationID(lowest) || knownID > lowest.OperationId && knownID <= r.Rebuild.GetReport().GetLastId()
 }
 
 // getMinStoreOperationID returns the lowest ID of a creation or move whose store can belong to entry.
-func (d *decision) getMinStoreOperationID(entry *clusterpb.DirectoryEntry) uint64 {
+func (r *Records) getMinStoreOperationID(entry *clusterpb.DirectoryEntry) uint64 {
 	switch {
 	case entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE:
 		return entry.OperationId
-	case !d.Groups.GetGroup(entry.Group).Record.HasCheckedEntries:
+	case !r.Groups.GetGroup(entry.Group).Record.HasCheckedEntries:
 		return 0 // The directory of an earlier release can be wrong about the ID.
 	}
 	// A range that was merged can have been split off again, so any store of its partition counts.
@@ -142,7 +171,7 @@ func (d *decision) recoverFromGroups(waitingIDs []uint64) {
 		isStable = isStable && (first[id] != nil && second[id] != nil || d.Groups.GetGroup(id).Record.IsDeclaredLost)
 	}
 	var quarantines, revocations, completions []Proposal
-	for _, cluster := range groupByOverlap(claims) {
+	for _, cluster := range d.groupByConflict(claims) {
 		owners, superseded := d.selectOwners(cluster)
 		quarantines = append(quarantines, superseded...)
 		for _, owner := range owners {

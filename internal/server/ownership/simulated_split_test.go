@@ -107,6 +107,9 @@ func (s *simulation) checkQuarantine(g *simulatedGroup, quarantine *clusterpb.Qu
 		if s.rebuildsControl && (quarantine.OperationId < entry.OperationId || c.Entries[quarantine.Partition] == nil && c.OpenMoveIDs[entry.Name] != 0) {
 			continue
 		}
+		if s.rebuildsControl && g.catalog.GetStore(held.StoreId).CreationId > GetCreationID(entry) {
+			continue // The rebuild has adopted an earlier creation, and checkLineages forbids serving both.
+		}
 		if entry.Bounds != nil && entry.Group == g.id && entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE &&
 			g.stores[held.StoreId].lineage == s.givenUpAt["p"] && quarantine.OperationId >= GetCreationID(entry) {
 			s.reportViolation("lost part: group %d quarantines %q, which has its range {%v}", g.id, quarantine.Partition, entry)

@@ -160,7 +160,7 @@ func (s *simulation) countActions(actions Actions) {
 
 // runSteps returns the first violation, or "".
 func (s *simulation) runSteps() string {
-	for s.step = 1; s.step <= s.faultStepCount && s.violation == ""; s.step++ {
+	for s.step++; s.step <= s.faultStepCount && s.violation == ""; s.step++ {
 		s.takeRandomStep()
 		s.checkOwners()
 	}
