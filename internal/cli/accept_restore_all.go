@@ -84,7 +84,7 @@ func newRestoreView(group *bulkmoverpb.GroupStatus) *restoreView {
 	return view
 }
 
-// listLeaderlessGroups describes the data groups without a leader, by ID.
+// listLeaderlessGroups describes the data groups without a leader, by ID. It also fails if the status can lack a group.
 func (in *invocation) listLeaderlessGroups(timeout time.Duration) (map[uint64]*restoreView, error) {
 	ctx, cancel := context.WithTimeout(in.ctx, timeout)
 	defer cancel()
@@ -94,6 +94,9 @@ func (in *invocation) listLeaderlessGroups(timeout time.Duration) (map[uint64]*r
 		if group.Id != 0 && group.LeaderNodeId == 0 {
 			views[group.Id] = newRestoreView(group)
 		}
+	}
+	if reason := cluster.GetIncompleteReason(); reason != "" {
+		err = fmt.Errorf("the control group cannot list the data groups: %s", reason)
 	}
 	return views, err
 }

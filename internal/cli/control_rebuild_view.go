@@ -14,6 +14,7 @@ import (
 var recordsLostInRebuild = []string{
 	"queued moves", "creations, drops, splits and merges that had not reached their groups", "the history of earlier moves",
 	"drain flags", "the list of removed groups", "the balancer's settings", "the times of the latest backups", "shutdown tokens",
+	"the names of partitions of which no group has a range",
 }
 
 type controlRebuildView struct {

@@ -117,7 +117,7 @@ func (s *session) checkRebuildNeeded(ctx context.Context) (isNeeded bool, err er
 // beginRebuild ends the session if it begins a rebuild. It adds the lost groups to one that is in progress, unless a
 // group has adopted a later one, which it then supersedes.
 func (s *session) beginRebuild(survey *rebuildSurvey) error {
-	adoptedID, lastSequenceNumber := s.replacingRebuildID.Load(), s.sequence.raiseLast(0)
+	adoptedID, lastSequenceNumber := s.discovery.raiseRebuildID(s.replacingRebuildID.Load()), s.sequence.raiseLast(0)
 	for _, status := range survey.statuses {
 		adoptedID = max(adoptedID, status.Inventory.GetControlRebuildId())
 		lastSequenceNumber = max(lastSequenceNumber, status.Inventory.GetHighestSequenceNumber())
@@ -132,7 +132,7 @@ func (s *session) beginRebuild(survey *rebuildSurvey) error {
 	case s.isRebuilding() && !isReplaced:
 		return s.runTransaction(markLostGroups)
 	case s.rebuild != nil && !s.isRebuilding() && isReplaced:
-		return bulkmoverpb.NewInvalid("%s", getMessage(newReplacedRefusal()))
+		return bulkmoverpb.NewInvalid("%s", getMessage(s.newReplacedRefusal()))
 	}
 	return s.writeAndEndSession(func() ([]*changeSet, error) {
 		changes := newChangeSet(s.lastID)

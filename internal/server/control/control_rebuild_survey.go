@@ -22,6 +22,16 @@ const maxSurveyCount = 5
 type groupDiscovery struct {
 	mutex sync.Mutex
 	nodes map[uint64][]*bulkmoverpb.NodeAddress
+	// rebuildID is the latest rebuild in the log of a node without a leader.
+	rebuildID uint64
+}
+
+// raiseRebuildID returns the new value of d.rebuildID.
+func (d *groupDiscovery) raiseRebuildID(id uint64) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.rebuildID = max(d.rebuildID, id)
+	return d.rebuildID
 }
 
 // listDiscoveredGroups returns a new record for each discovered group that has none, by ID.

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/server/rebalance"
@@ -18,7 +20,7 @@ func (a *orderedAction) findCreationGroup(request *bulkmoverpb.CreatePartitionRe
 	case a.isRepeated():
 		return 0, bulkmoverpb.NewInvalid("the chosen group has rejected the creation of partition %q", request.Name)
 	}
-	return a.selectGroup()
+	return a.selectGroup(request.Name)
 }
 
 // findRestoreGroup returns the group in which request creates its partition.
@@ -33,15 +35,15 @@ func (s *session) findRestoreGroup(request *bulkmoverpb.BeginRestoreRequest) (ui
 	case entry != nil && (!isUncommittedRestore(entry) || isSameContent(entry.RestoreContent, request.Content)):
 		return entry.Group, nil // The name is taken, or the restore resumes.
 	}
-	return s.selectGroup()
+	return s.selectGroup(request.Name)
 }
 
 func newChosenGroupRefusal(groupID uint64) error {
 	return bulkmoverpb.NewInvalid("chooses_group is set, so group must be 0, not %d", groupID)
 }
 
-// selectGroup returns the data group for a new partition. It requires mutex.
-func (s *session) selectGroup() (uint64, error) {
+// selectGroup returns the data group for a new partition with name. It requires mutex.
+func (s *session) selectGroup(name string) (uint64, error) {
 	// An earlier release discards chooses_group, so the result would depend on the node that leads or forwards.
 	if err := s.checkClusterVersion(clusterpb.ClusterVersion6, "a creation without a group"); err != nil {
 		return 0, err
@@ -51,7 +53,16 @@ func (s *session) selectGroup() (uint64, error) {
 	for id := range s.groups {
 		partitionCounts[id] = s.entryIndex.CountEntries(id)
 	}
-	id, err := rebalance.SelectGroup(s.listCachedStatuses(), partitionCounts)
+	statuses := s.listCachedStatuses()
+	// A group refuses the name of a copy that it has quarantined.
+	candidates := slices.DeleteFunc(slices.Clone(statuses), func(status *bulkmoverpb.GroupStatus) bool {
+		return slices.Contains(status.GetInventory().GetQuarantinedPartitions(), name)
+	})
+	id, err := rebalance.SelectGroup(candidates, partitionCounts)
+	if err != nil && len(candidates) < len(statuses) {
+		// If the selected group has the copy, its rejection says how to discard that.
+		id, err = rebalance.SelectGroup(statuses, partitionCounts)
+	}
 	if err != nil {
 		return 0, bulkmoverpb.NewUnavailable("%v; see 'bulkmover status', or name a group", err)
 	}

@@ -24,6 +24,8 @@ type partitionIntent struct {
 	finished chan struct{}
 	// err is the operation's result; it is set before finished is closed.
 	err error
+	// canBeOutdated means that the intent was loaded from records that can be an old copy, so it can have finished since.
+	canBeOutdated bool
 	// restore is used only while isUncommittedRestore holds.
 	restore restoreLease
 }
@@ -103,11 +105,24 @@ func (s *session) findEntry(name string) (*clusterpb.DirectoryEntry, error) {
 	if entry == nil {
 		return nil, s.newUnknownPartitionError(name)
 	}
+	if s.canCreationHaveFinished(entry) {
+		return nil, newUnconfirmedCreationRefusal(entry)
+	}
 	if entry.State == clusterpb.DirectoryEntry_STATE_CREATING {
 		return nil, newNotFound("partition %q does not exist yet: group %d has not confirmed its creation",
 			name, entry.Group)
 	}
 	return entry, nil
+}
+
+// canCreationHaveFinished reports whether entry, which may be nil, is a creation or a restore that a client can have seen complete.
+// Its completion allocates no ID, so no report shows that the records lack it. It requires mutex.
+func (s *session) canCreationHaveFinished(entry *clusterpb.DirectoryEntry) bool {
+	if entry.GetState() != clusterpb.DirectoryEntry_STATE_CREATING || ownership.IsUnfinishedSplit(entry) {
+		return false
+	}
+	intent := s.intents[entry.OperationId]
+	return intent.canBeOutdated && !intent.restore.isBegun.Load()
 }
 
 // CreatePartition returns once the group serves the new, empty partition.
@@ -291,6 +306,7 @@ func (s *session) waitForIntent(ctx context.Context, intent *partitionIntent, op
 // on, or nil for a loaded entry.
 func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, intent *partitionIntent) {
 	s.entryChangedAt = time.Now()
+	canBeOutdated := s.entries[name] == nil && s.getUnprovenStartID() != 0 || s.canCreationHaveFinished(s.entries[name])
 	delete(s.intents, s.entries[name].GetOperationId())
 	s.applyMergeIntent(s.entries[name], entry, intent)
 	s.ranges.ReplaceEntry(s.entries[name], entry)
@@ -304,6 +320,7 @@ func (s *session) applyEntry(name string, entry *clusterpb.DirectoryEntry, inten
 	if entry.State != clusterpb.DirectoryEntry_STATE_ACTIVE {
 		if intent == nil {
 			intent = newPartitionIntent()
+			intent.canBeOutdated = canBeOutdated
 		}
 		s.intents[entry.OperationId] = intent
 		owner := s.groups[entry.Group]

@@ -64,12 +64,21 @@ func (s *session) checkDirectoryComplete() error {
 		return err
 	case s.oldRecordsProof != "":
 		return bulkmoverpb.NewUnavailable("%s", s.oldRecordsProof)
+	}
+	return cmp.Or(s.checkGroupsComplete(), s.checkRecordsConfirmed())
+}
+
+// checkGroupsComplete returns a retryable refusal while the records can lack a data group that has partitions. It requires mutex.
+func (s *session) checkGroupsComplete() error {
+	switch err := cmp.Or(s.checkNoOtherControlGroup(), s.permit.refusal); {
+	case err != nil:
+		return err
 	case s.areRecordsEmpty() || time.Now().Before(s.announcementDeadline):
 		return newIncompleteDirectoryRefusal()
 	case s.lastID == 0 && !s.foreignAnnouncement.receivedAt.IsZero():
 		return bulkmoverpb.NewUnavailable("the directory is empty, and a data group that is not running can have partitions")
 	}
-	return s.checkRecordsConfirmed()
+	return nil
 }
 
 func newIncompleteDirectoryRefusal() error {
@@ -99,7 +108,11 @@ func (s *session) checkHasDirectory() error {
 	return cmp.Or(s.checkNoOtherControlGroup(), s.permit.refusal)
 }
 
-func newReplacedRefusal() error {
+func (s *session) newReplacedRefusal() error {
+	if s.isRebuilding() {
+		return bulkmoverpb.NewUnavailable("a data group has adopted a rebuild of the control group with a higher ID than the one in " +
+			"progress. If no other control group runs, repeat 'bulkmover group rebuild 0 --yes'; otherwise stop these control nodes")
+	}
 	return bulkmoverpb.NewUnavailable("these control disks are from before a rebuild of the control group, and the data groups no longer " +
 		"obey them. Stop their nodes. If the rebuilt control group is lost too, see docs/lost-quorum.md")
 }
@@ -108,7 +121,7 @@ func newReplacedRefusal() error {
 // them. It requires mutex.
 func (s *session) checkNoOtherControlGroup() error {
 	if s.replacingRebuildID.Load() != 0 {
-		return newReplacedRefusal()
+		return s.newReplacedRefusal()
 	}
 	if time.Since(s.foreignAnnouncement.receivedAt) > minOutageDuration {
 		return nil

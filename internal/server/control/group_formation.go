@@ -16,6 +16,7 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/control/nodelist"
+	"github.com/porchester-graph/bulkmover/internal/server/ownership"
 )
 
 // Empty disks look like disks that are not mounted. A registered group therefore forms only as the incarnation that its
@@ -87,6 +88,15 @@ func (s *session) checkFormationPermitted(target *group, status *bulkmoverpb.Gro
 	if recorded == 0 || status.Incarnation == 0 || status.Incarnation == recorded || s.isOwnRegistry(registry) {
 		return nil
 	}
+	if s.rebuild.GetReport() != nil && s.isAdoptedRegistry(registry) {
+		// These nodes run without a start, as after a revert of their machines. The next poll stops them.
+		s.recorder.EditProgress(target.id, func(progress *clusterpb.GroupProgress) {
+			if progress.Incarnation != status.Incarnation && checkNotSuperseded(progress, status.Incarnation) == nil {
+				progress.SupersededIncarnations = append(progress.SupersededIncarnations, status.Incarnation)
+			}
+		})
+		return checkNotSuperseded(s.recorder.GetProgress(target.id), status.Incarnation)
+	}
 	request := &formationRequest{status.Incarnation, time.Now(), registry != nil || status.GetActiveVersion() > s.getClusterVersion()}
 	s.storeFormationRequest(target, request)
 	return errors.New(request.describe(target.id))
@@ -105,6 +115,17 @@ func checkNotSuperseded(progress *clusterpb.GroupProgress, incarnation uint64) e
 			"'bulkmover group accept-restore'; 'bulkmover node export' saves their partitions", progress.Group)
 	}
 	return nil
+}
+
+// isIncarnationExcluded reports whether a starting log of incarnation counts as superseded, although progress does not list it.
+// Rebuilt or restored records lack the data group's rebuilds that they have missed, so the absence proves nothing. Only restored
+// records that the group has yet to confirm admit such a log, since it can be from a later rebuild.
+func (s *session) isIncarnationExcluded(record *clusterpb.GroupRecord, progress *clusterpb.GroupProgress, incarnation uint64) bool {
+	if incarnation == 0 || progress.Incarnation == 0 || incarnation == progress.Incarnation {
+		return false
+	}
+	startID := s.getUnprovenStartID()
+	return s.rebuild != nil || startID != 0 && ownership.HasReported(record, startID)
 }
 
 // recordFormationRequest precedes the answer to a request with a forming_incarnation.

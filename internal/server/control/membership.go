@@ -252,10 +252,15 @@ func (s *session) getFreshStatus(ctx context.Context, target *group) *bulkmoverp
 func (s *session) findGroupOfNode(nodeID uint64) (*group, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	var found *group
 	for _, target := range s.groups {
-		if nodelist.ContainsNode(target.record.Nodes, nodeID) {
-			return target, nil
+		// A record from a registry can list a node that has since joined another group.
+		if nodelist.ContainsNode(target.record.Nodes, nodeID) && (found == nil || s.recorder.GetProgress(found.id).Incarnation == 0) {
+			found = target
 		}
+	}
+	if found != nil {
+		return found, nil
 	}
 	return nil, cmp.Or(s.checkDirectoryComplete(), newNotFound("node %d is not a member of any group", nodeID))
 }

@@ -70,7 +70,7 @@ func (s *session) selectEntries(request *bulkmoverpb.ListPartitionsRequest) map[
 	for name := range s.entryIndex.ListPartitions(request.GetStartName()) {
 		entries := slices.DeleteFunc(records.ListEntries(name),
 			func(entry *clusterpb.DirectoryEntry) bool {
-				return entry.State == clusterpb.DirectoryEntry_STATE_CREATING
+				return entry.State == clusterpb.DirectoryEntry_STATE_CREATING && !s.canCreationHaveFinished(entry)
 			})
 		if len(entries) == 0 {
 			continue

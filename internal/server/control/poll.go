@@ -191,7 +191,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	}
 	if start.IsReplaced(status.Inventory) {
 		s.replacingRebuildID.Store(status.Inventory.ControlRebuildId)
-		return nil, newReplacedRefusal()
+		return nil, s.newReplacedRefusal()
 	}
 	record = s.getGroupRecord(target)
 	if err = checkIncarnation(status, record, s.recorder.GetProgress(target.id)); err == nil {

@@ -71,7 +71,10 @@ func (w RecorderServer) GetGroupProgress(
 		return nil, err
 	}
 	current.discoverGroups(request.Registry, nil)
-	err = current.checkOwnsCaller(request)
+	current.discovery.raiseRebuildID(request.ControlRebuildId)
+	if err = current.checkOwnsCaller(request); err == nil {
+		err = current.adoptReportedMembers(request)
+	}
 	if err == nil && request.FormingIncarnation != 0 {
 		err = current.recordFormationRequest(ctx, request)
 	}
@@ -92,7 +95,11 @@ func (w RecorderServer) GetGroupProgress(
 		progress.KnownRegistryDigest = request.RegistryDigest
 	}
 	if target, err := current.getGroup(request.Group); err == nil {
-		progress.Voters = nodelist.ListVoters(current.getGroupRecord(target))
+		record := current.getGroupRecord(target)
+		progress.Voters = nodelist.ListVoters(record)
+		if current.isIncarnationExcluded(record, progress, request.Incarnation) {
+			progress.SupersededIncarnations = append(progress.SupersededIncarnations, request.Incarnation)
+		}
 		if err := current.compareWaitingLogs(target); err != nil {
 			return nil, err
 		}

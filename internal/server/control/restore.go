@@ -17,7 +17,6 @@ import (
 	"github.com/porchester-graph/bulkmover/internal/server/control/controlrecord"
 	"github.com/porchester-graph/bulkmover/internal/server/control/logprogress"
 	"github.com/porchester-graph/bulkmover/internal/server/ownership"
-	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 )
@@ -165,10 +164,12 @@ func (s *Service) UpdateRestore(ctx context.Context, request *bulkmoverpb.Update
 	for {
 		current.mutex.RLock()
 		entry, intent := current.entries[request.Name], current.intents[request.Id]
-		owner := current.groups[entry.GetGroup()]
+		owner, incompleteError := current.groups[entry.GetGroup()], current.checkDirectoryComplete()
 		current.mutex.RUnlock()
 		isAbort := request.Action == bulkmoverpb.UpdateRestoreRequest_ACTION_ABORT
 		switch hasEnded := entry == nil || entry.OperationId != request.Id; {
+		case hasEnded && incompleteError != nil:
+			return nil, incompleteError
 		case hasEnded && isAbort:
 			return &bulkmoverpb.Restore{Id: request.Id}, nil
 		case hasEnded:
@@ -263,6 +264,9 @@ func (s *session) runRestore(entry *clusterpb.DirectoryEntry, owner *group, inte
 	begin := &clusterpb.BeginIncoming{
 		MoveId: entry.OperationId, Partition: entry.Name, Epoch: entry.Epoch, ReservedBytes: getRestoreDiskBytes(entry.RestoreContent),
 	}
+	if s.getClusterVersion() >= clusterpb.ClusterVersion6 {
+		begin.CreationId = entry.OperationId
+	}
 	if prefix := entry.RestoreContent.AtomicPrefix; prefix != nil {
 		begin.Range = &clusterpb.RangeDescriptor{AtomicPrefix: prefix, AtomicPrefixId: entry.OperationId}
 	}
@@ -287,8 +291,8 @@ func (s *session) runRestore(entry *clusterpb.DirectoryEntry, owner *group, inte
 	isActivated := false
 	if rejection != nil {
 		// Records from old disks can lack the commit.
-		for report := range s.fetchStoreReports(s.ctx, entry, owner) {
-			isActivated = isActivated || catalog.IsOwned(report.Partition)
+		if isActivated = s.waitForOwnership(entry, owner); s.ctx.Err() != nil {
+			return
 		}
 		intent.err = convertReadError(owner.id, rejection)
 	}
@@ -300,6 +304,22 @@ func (s *session) runRestore(entry *clusterpb.DirectoryEntry, owner *group, inte
 		_ = s.proposeInStart(s.ctx, owner, ownership.NewDiscardCommand(entry.Name, entry.OperationId))
 	}
 	close(intent.finished)
+}
+
+// waitForOwnership reports whether owner has activated the restore of entry. It repeats a linearizable read until that is
+// answered, owner is removed, or the session ends.
+func (s *session) waitForOwnership(entry *clusterpb.DirectoryEntry, owner *group) (isActivated bool) {
+	for {
+		ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+		status, err := owner.fetchStatus(ctx, &clusterpb.GetGroupStatusRequest{ListsOwnedPartitions: true, OmitsRegistryGroups: true})
+		cancel()
+		if err == nil {
+			return status.Inventory.GetOwnedPartitions()[entry.Name].GetOperationId() == entry.OperationId
+		}
+		if _, err := s.getGroup(owner.id); err != nil || notify.Sleep(s.ctx, retryInterval) != nil {
+			return false
+		}
+	}
 }
 
 // proposeActivation is proposeCreation for a committed restore. Its last change batch has no record. It gives the store

@@ -53,7 +53,7 @@ func runOrderedAction[Request sequencedRequest, Response any](
 		return nil, err
 	}
 	if current.replacingRebuildID.Load() != 0 {
-		return nil, newReplacedRefusal()
+		return nil, current.newReplacedRefusal()
 	}
 	number := request.GetSequenceNumber()
 	if number > current.sequence.raiseLast(0) {

@@ -37,7 +37,10 @@ func (s SpareServer) AnnounceSpare(ctx context.Context, spare *bulkmoverpb.Spare
 	}
 	if target, err := current.findGroupOfNode(node.Id); err == nil {
 		// The record can still list a node that was removed and then emptied.
-		current.refreshGroup(ctx, target, time.Now())
+		if !current.refreshGroup(ctx, target, time.Now()).hasLeader && !current.isMembershipConfirmed(target) {
+			return nil, bulkmoverpb.NewUnavailable("node %d is recorded in group %[2]d, which has not confirmed its members; "+
+				"if that group was removed, run 'bulkmover group remove %[2]d --force'", node.Id, target.id)
+		}
 		nodes := current.getNodes(target)
 		if slices.ContainsFunc(nodes, func(member *bulkmoverpb.NodeAddress) bool { return nodelist.IsSameNode(member, node) }) {
 			return &clusterpb.AnnounceSpareResponse{Group: &clusterpb.GroupAddress{Id: target.id, Nodes: nodes}}, nil

@@ -189,9 +189,15 @@ func (s *Service) GetStatus(
 	if err != nil {
 		return nil, err
 	}
+	current.mutex.RLock()
+	incompleteError := current.checkGroupsComplete() // It precedes the list of groups, which only grows while it fails.
+	current.mutex.RUnlock()
 	refreshContext, cancel := current.newCallContext(ctx, refreshTimeout)
 	defer cancel()
 	status, groups, polls := current.collectGroupStatuses(refreshContext, getMaxStatusAge)
+	if incompleteError != nil {
+		status.IncompleteReason = getMessage(incompleteError)
+	}
 	current.addMissingPartitions(status.Groups, groups, polls)
 	current.addForcedRecoveryConflicts(status.Groups)
 	s.replacer.AddToStatus(status)

@@ -20,7 +20,7 @@ func (n *node) checkNewGroup(ctx context.Context) (clusterVersion uint32, err er
 		incarnation := n.replica.GetFormingIncarnation()
 		peerIDs := slices.Sorted(slices.Values((&clusterpb.GroupAddress{Nodes: n.config.Peers}).NewRoute().NodeIds))
 		progress, err := n.getGroupProgress(ctx, &clusterpb.GetGroupProgressRequest{
-			Group: n.config.Group, NodeId: n.config.ID, FormingIncarnation: incarnation, FormingNodeIds: peerIDs,
+			Group: n.config.Group, NodeId: n.config.ID, FormingIncarnation: incarnation, FormingNodeIds: peerIDs, Members: n.config.Peers,
 		})
 		if err != nil {
 			return 0, fmt.Errorf("the control group does not answer: %w", err)

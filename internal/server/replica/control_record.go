@@ -84,7 +84,13 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			if request.RegistryDigest == evidence.Control.Progress.GetKnownRegistryDigest() {
 				request.Registry = summary.inventory.GetRegistry()
 			}
-			request.MayLackEntries = decision.MayLackEntries
+			request.MayLackEntries, request.ControlRebuildId = decision.MayLackEntries, summary.inventory.GetControlRebuildId()
+			request.Members = clusterpb.NewGroupAddress(r.config.Group, summary.members).Nodes
+			for _, member := range summary.members {
+				if !member.Voter {
+					request.LearnerIds = append(request.LearnerIds, member.NodeId)
+				}
+			}
 			// The replica has not started, although nothing shows that its log is old.
 			if isChecked && request.IsLogUnproven && evidence.Metadata.Fence == nil && summary.inventory != nil {
 				request.HighestOperationId, request.LatestOrigin = &summary.inventory.HighestOperationId, summary.inventory.LatestOrigin
@@ -93,6 +99,7 @@ func (r *Replica) runControlCalls(ctx context.Context) {
 			// A control group with empty records answers only once the registry shows that the node is not an earlier one's.
 			summary = r.summarizeLog(summary)
 			request.LogEnd, request.Registry, request.RegistryDigest = summary.end, summary.registry, summary.inventory.GetRegistryDigest()
+			request.ControlRebuildId = summary.inventory.GetControlRebuildId()
 		}
 		ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
 		defer cancel()

@@ -11,6 +11,7 @@ import (
 type logSummary struct {
 	end     *clusterpb.LogPosition
 	nodeIDs []uint64
+	members []*clusterpb.Member
 	// inventory has the registry without its data groups.
 	inventory        *bulkmoverpb.GroupInventory
 	registry         *bulkmoverpb.GroupRegistry
@@ -38,8 +39,8 @@ func (r *Replica) summarizeLog(previous logSummary) logSummary {
 	slices.Sort(nodeIDs)
 	return logSummary{
 		end: &clusterpb.LogPosition{Index: lastIndex, Term: lastTerm}, nodeIDs: slices.Compact(nodeIDs),
-		inventory: replayed.GetInventory(),
-		registry:  replayed.GetRegistry(), witnessedIndexes: replayed.GetWitnessedIndexes(),
+		members: replayed.GetMembers(), inventory: replayed.GetInventory(),
+		registry: replayed.GetRegistry(), witnessedIndexes: replayed.GetWitnessedIndexes(),
 	}
 }
 
