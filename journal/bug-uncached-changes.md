@@ -52,6 +52,8 @@ before the fix. A full copy had 6 and 12 ms.
 
 With the full copy, a follower that had missed 200 MB under 2,500 writes/s needed 7 s, and one that had missed a load of 500 MB took 1.1 times as long as an empty one.
 
+A move that was resumed after 150 MB of scattered writes, under 2,500 writes/s, was ready after 7.7 s. Before the fix it was not ready after 40 s.
+
 | Not built | Why |
 | --- | --- |
 | A full copy by the backlog's written bytes | They can be overwrites of a few keys. The growth is a lower bound on the distinct bytes. |
@@ -61,7 +63,7 @@ With the full copy, a follower that had missed 200 MB under 2,500 writes/s neede
 ## What remains
 
 Changes still take 2 to 6 times as long per byte as a full copy. A scattered key costs a block of 16 KiB and about 40 µs of CPU on each side, and a batch's change index is read serially. The receiver
-writes every record through its memtable. A follower whose partition was overwritten, without growing, gets changes. A resumed move and a backup use the same readers, and were not measured.
+writes every record through its memtable. A follower whose partition was overwritten, without growing, gets changes. A backup uses the same readers, and was not measured.
 
 ## Tests
 
