@@ -21,14 +21,15 @@ A model read the whole difference between the two commits. The tests at the end 
 | `Write.redirect`, and the result that it stores | `RedirectWriteID` is refused, and a refused batch only looks its result up. |
 | `SetClusterVersion` to 6 | The finalization checks every member. |
 
-One old command had a new result: a replayed `SplitPartition` may revert a merge, and so passed a fence that version 5 enforces. `checkSplit` asks the catalog's version.
+One old command had a new result: a replayed `SplitPartition` may revert a merge, and so passed a fence that version 5 enforces. `checkSplit` asks the catalog's version,
+and so does `splitPartition` before it gives a replay's store a derived ID and `replayed_split_id`.
 `checkSender`'s new refusal needs an adopted rebuild, and every other change to `Apply` needs one of the commands above.
 
 ## Stored state
 
 | State | Gate |
 | --- | --- |
-| Catalog: `control_rebuild_id`, `merge_redirect`, `merge_source`, `StoreRecord.creation_id` | Only the commands above set them. |
+| Catalog: `control_rebuild_id`, `merge_redirect`, `merge_source`, `merges`, `StoreRecord.creation_id` | Only the commands above set them. |
 | Control records: `rebuild`, `balancer/settings`, `balancer/history`, `DirectoryEntry.merge_id`, `Move.balancer_reason` | The rebuild, the balancer and merges are refused. The release fails every load on an unknown record. |
 | `DirectoryEntry.atomic_prefix_id` | `setAtomicPrefix` omits it. |
 | `StoreState.has_unmerged_records`, and the files of a prepared merge | Merges are refused. |
