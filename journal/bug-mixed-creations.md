@@ -17,6 +17,6 @@ Seed 18 of those shows it, and 8,000 of them found four more ways:
 | 4738 | The successor's only range is in a cutover, so nobody claims it. | An incoming copy reports its creation. |
 | 4360 | A rebuild has seen only the dropped partition, and a restore then brings a range of the successor. | That range is quarantined. The check for lost parts exempts it. |
 
-**What remains.** The successor must have one range that shows its creation. One that was last moved before cluster version 6 does not.
+**What remains.** The successor must have one range that shows its creation. One that was last moved before cluster version 6 does not: `TestKnownIssueOldRecordsJoinCreationsAfterMovesAtClusterVersion5`.
 
 **Tests.** `TestOldRecordsJoinNoRangesOfDifferentCreations`, `TestRandomFaultsAfterARecreation` and `TestSeedsAfterARecreationThatHaveFailed`.

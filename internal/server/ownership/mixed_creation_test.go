@@ -1,11 +1,13 @@
 package ownership
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/api/messagepb"
+	"github.com/porchester-graph/bulkmover/internal/testing/knownissue"
 )
 
 // recreateSplitPartition creates "p" twice, and moves its upper range to group 2 each time. It returns the disks of each group
@@ -106,4 +108,24 @@ func TestSimulationCatchesAMixedPartition(t *testing.T) {
 		}
 	}
 	t.Errorf("none of %d seeds has a mixed partition", maxSeedCount)
+}
+
+// See journal/bug-mixed-creations.md.
+func TestKnownIssueOldRecordsJoinCreationsAfterMovesAtClusterVersion5(t *testing.T) {
+	t.Parallel()
+	s := script{newSimulation(1, Reconcile), t}
+	s.isHealed, s.clusterVersion, s.control.clusterVersion = true, clusterpb.ClusterVersion5, clusterpb.ClusterVersion5
+	for _, g := range s.groups[1:] {
+		g.groupDisks = s.newEmptyDisks()
+	}
+	s.runControl()
+	s.restoreGroup(1, s.recreateSplitPartition()[1])
+	if ids := s.listServingGroups(messagepb.FormatRangeName("p", []byte("m"))); len(ids) != 1 || s.groups[1].isRecovering() {
+		t.Fatalf("groups %v serve the moved range, and isRecovering is %t; expected one group and false", ids, s.groups[1].isRecovering())
+	}
+	var violation error
+	if len(s.listServingGroups("p")) > 0 {
+		violation = errors.New("group 1 serves the lowest range of the dropped partition")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
