@@ -86,14 +86,25 @@ func (s *session) countPartitions(groupID uint64) uint64 {
 func (s *session) addMissingPartitions(statuses []*bulkmoverpb.GroupStatus, groups []*group, polls []groupPoll) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	movingCounts := map[uint64]int{}
+	if s.oldRecordsProof != "" {
+		return // The groups can have merged, moved or dropped any range since.
+	}
+	// The group of a range that is moving, or being merged into its neighbor, can have given it up already.
+	leavingCounts := map[uint64]int{}
+	for entries := range maps.Values(s.ranges) {
+		for _, entry := range entries {
+			if entry.MergeId != 0 && entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE {
+				leavingCounts[entry.Group]++
+			}
+		}
+	}
 	for name := range s.openMoveIDByPartition {
 		if entry := s.entries[name]; entry != nil && entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE {
-			movingCounts[entry.Group]++
+			leavingCounts[entry.Group]++
 		}
 	}
 	for index, target := range groups {
-		poll, expectedCount := polls[index], uint64(s.entryIndex.CountActiveEntries(target.id)-movingCounts[target.id])
+		poll, expectedCount := polls[index], uint64(s.entryIndex.CountActiveEntries(target.id)-leavingCounts[target.id])
 		if poll.isAnswered && poll.startTime.After(target.assignedAt) && poll.status.PartitionCount < expectedCount {
 			statuses[index] = proto.CloneOf(statuses[index])
 			statuses[index].Conflicts = append(statuses[index].Conflicts, fmt.Sprintf(
