@@ -2531,8 +2531,11 @@ type StageFileRequest struct {
 	IsForwarded bool `protobuf:"varint,10,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// How long the receiver waits for the forwarder in all, if that is longer than its default of 3 s.
 	ForwarderTimeoutMs uint64 `protobuf:"varint,520,opt,name=forwarder_timeout_ms,json=forwarderTimeoutMs,proto3" json:"forwarder_timeout_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The chunk that has this file. If it is set, the call fails unless the file's records are in the chunk's range and
+	// have its summary. A node of the fourth release or earlier ignores it, and checks only the file's checksum.
+	Chunk         *Chunk `protobuf:"bytes,11,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageFileRequest) Reset() {
@@ -2633,6 +2636,13 @@ func (x *StageFileRequest) GetForwarderTimeoutMs() uint64 {
 		return x.ForwarderTimeoutMs
 	}
 	return 0
+}
+
+func (x *StageFileRequest) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
 }
 
 type LimitStagingRateRequest struct {
@@ -3230,7 +3240,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x12EncodedPeerAddress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1b\n" +
-	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\x86\x04\n" +
+	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\xb9\x04\n" +
 	"\x10StageFileRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12.\n" +
 	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12@\n" +
@@ -3242,7 +3252,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\tforwarder\x18\t \x01(\v2(.bulkmover.cluster.v1.EncodedPeerAddressR\tforwarder\x12!\n" +
 	"\fis_forwarded\x18\n" +
 	" \x01(\bR\visForwarded\x121\n" +
-	"\x14forwarder_timeout_ms\x18\x88\x04 \x01(\x04R\x12forwarderTimeoutMsJ\x04\b\x03\x10\x04\"e\n" +
+	"\x14forwarder_timeout_ms\x18\x88\x04 \x01(\x04R\x12forwarderTimeoutMs\x121\n" +
+	"\x05chunk\x18\v \x01(\v2\x1b.bulkmover.cluster.v1.ChunkR\x05chunkJ\x04\b\x03\x10\x04\"e\n" +
 	"\x17LimitStagingRateRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12/\n" +
 	"\x14max_bytes_per_second\x18\x02 \x01(\x04R\x11maxBytesPerSecond\"\x96\x01\n" +
@@ -3343,8 +3354,9 @@ var file_clusterpb_peer_proto_goTypes = []any{
 	(*Transfer)(nil),                  // 56: bulkmover.cluster.v1.Transfer
 	(*messagepb.Mutation)(nil),        // 57: bulkmover.v1.Mutation
 	(*File)(nil),                      // 58: bulkmover.cluster.v1.File
-	(*AcknowledgedState)(nil),         // 59: bulkmover.cluster.v1.AcknowledgedState
-	(*SnapshotBound)(nil),             // 60: bulkmover.cluster.v1.SnapshotBound
+	(*Chunk)(nil),                     // 59: bulkmover.cluster.v1.Chunk
+	(*AcknowledgedState)(nil),         // 60: bulkmover.cluster.v1.AcknowledgedState
+	(*SnapshotBound)(nil),             // 61: bulkmover.cluster.v1.SnapshotBound
 }
 var file_clusterpb_peer_proto_depIdxs = []int32{
 	36, // 0: bulkmover.cluster.v1.ReplicaStatus.initial_members:type_name -> bulkmover.cluster.v1.Member
@@ -3400,18 +3412,19 @@ var file_clusterpb_peer_proto_depIdxs = []int32{
 	26, // 50: bulkmover.cluster.v1.StageFileRequest.holder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
 	0,  // 51: bulkmover.cluster.v1.StageFileRequest.priority:type_name -> bulkmover.cluster.v1.Priority
 	26, // 52: bulkmover.cluster.v1.StageFileRequest.forwarder:type_name -> bulkmover.cluster.v1.EncodedPeerAddress
-	24, // 53: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
-	56, // 54: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
-	52, // 55: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
-	52, // 56: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
-	59, // 57: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	59, // 58: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	60, // 59: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	59, // 53: bulkmover.cluster.v1.StageFileRequest.chunk:type_name -> bulkmover.cluster.v1.Chunk
+	24, // 54: bulkmover.cluster.v1.CallProgress.export:type_name -> bulkmover.cluster.v1.ExportResponse
+	56, // 55: bulkmover.cluster.v1.ApplyRepairRequest.transfer:type_name -> bulkmover.cluster.v1.Transfer
+	52, // 56: bulkmover.cluster.v1.ApplyRepairRequest.finish:type_name -> bulkmover.cluster.v1.StoreState
+	52, // 57: bulkmover.cluster.v1.ApplyRepairRequest.split_state:type_name -> bulkmover.cluster.v1.StoreState
+	60, // 58: bulkmover.cluster.v1.ReplicaStatus.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	60, // 59: bulkmover.cluster.v1.ReplicaMetadata.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	61, // 60: bulkmover.cluster.v1.ExportRequest.Changes.snapshot_bounds:type_name -> bulkmover.cluster.v1.SnapshotBound
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_peer_proto_init() }

@@ -47,6 +47,8 @@ type Config struct {
 	MaxBlockBytes uint64
 	// Descriptors bounds the open sockets and files.
 	Descriptors *semaphore.Weighted
+	// ComputeChunkSummary lets StageFile check the records of each chunk. If it is nil, the exporter's summary is trusted.
+	ComputeChunkSummary ChunkSummarizer
 }
 
 // Counters are the bytes of files that a node has carried since the service was created.
@@ -61,6 +63,10 @@ type Service struct {
 	forwarding  *forwardedFiles
 	rateLimits  rateLimits
 	links       links
+	// rereadSlot is held by the one check that has read its chunk from the disk into memory.
+	rereadSlot *semaphore.Weighted
+	// copyHeadroomBytes is the part of the chunks' memory that the copies for checks leave to exports.
+	copyHeadroomBytes int64
 	// receiveMemoryBytes is divided among the downloadCount downloads in progress.
 	receiveMemoryBytes int64
 	downloadCount      atomic.Int64
@@ -78,6 +84,7 @@ func NewService(config Config) *Service {
 		Exports: exports, config: config, forwarding: newForwardedFiles(exports, chunkBytes-exportBytes),
 		connections:        &connectionPool{network: config.Network, descriptors: config.Descriptors},
 		receiveMemoryBytes: min(receiveMemoryEighths*eighthBytes, maxReceiveMemoryBytes),
+		rereadSlot:         semaphore.NewWeighted(1), copyHeadroomBytes: exportBytes / 4,
 	}
 }
 
@@ -88,7 +95,7 @@ func (s *Service) Close() {
 }
 
 // StageFile downloads a file into staging, unless it is there already. When it returns nil, the file has the
-// expected checksum and is durable. It counts the download in arrivedBytes.
+// expected checksum, is durable, and has the records that request.Chunk describes. It counts the download in arrivedBytes.
 func (s *Service) StageFile(
 	ctx context.Context, request *clusterpb.StageFileRequest, arrivedBytes *atomic.Uint64,
 ) error {
@@ -103,14 +110,17 @@ func (s *Service) StageFile(
 		}
 		return s.startDownload(ctx, request, arrivedBytes), nil
 	}
-	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, open, s.config.Budget.NewWritePacer(request))
+	check := s.newChunkCheck(request)
+	defer check.releaseCopy()
+	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, check.teeContent(open), s.config.Budget.NewWritePacer(request))
 	if request.IsForwarded {
 		s.forwarding.offered.Broadcast() // A receiver that has come after the download reads the staged file.
 	}
 	if err != nil {
 		slog.Debug("download failed", "priority", request.Priority, "arrived_bytes", arrivedBytes.Load(), "error", err)
+		return err
 	}
-	return err
+	return check.verifyRecords(ctx)
 }
 
 // LimitStagingRate changes the operator's limit on a store's downloads in progress.

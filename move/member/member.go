@@ -59,6 +59,8 @@ type Config struct {
 	MemoryBytes int64
 	// Mover is as in move.Config.
 	Mover mover.Config
+	// ComputeChunkSummary is as in bulk.Config. Without it, a record that its exporter has altered is found only after the cutover.
+	ComputeChunkSummary bulk.ChunkSummarizer
 }
 
 // Member is a move.Replica and its I/O. It is safe for concurrent use.
@@ -96,7 +98,7 @@ func Open(config Config) (*Member, error) {
 	m.bulk = bulk.NewService(bulk.Config{
 		ClusterID: config.ClusterID, Address: config.Address, ActiveVersion: &m.activeVersion,
 		Network: bulkNetwork(sharedport.AddBulkMarker(config.Dial)),
-		Staging: area, Budget: m.Budget,
+		Staging: area, Budget: m.Budget, ComputeChunkSummary: config.ComputeChunkSummary,
 		MemoryBytes: cmp.Or(config.MemoryBytes, defaultMemoryBytes),
 		Descriptors: semaphore.NewWeighted(maxDescriptorCount),
 	})

@@ -68,7 +68,9 @@ type Budget struct {
 	sendDelays, receiveDelays      delayMeter
 	cpuSlots                       *cpuSlots
 	deletion, compaction           *bucket
-	timeScale                      timeScale
+	// computation has no rate. It only holds its waiters during a pause.
+	computation *bucket
+	timeScale   timeScale
 
 	// latencyMutex guards the fields up to mutex. It is ordered after mutex.
 	latencyMutex  sync.Mutex
@@ -101,7 +103,7 @@ type peerReport struct {
 func NewBudget(config Config) *Budget {
 	now, coreCount := time.Now(), min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	b := &Budget{
-		config: config, cpuSlots: newCPUSlots(coreCount),
+		config: config, cpuSlots: newCPUSlots(coreCount), computation: newBucket(math.Inf(1)),
 		deletion: newBucket(minDeletionBytesPerSecond), compaction: newBucket(compactionBytesPerSecond),
 		clock: newGroupClock(now), guard: newGuard(0), report: &clusterpb.PacingReport{}, peers: map[uint64]peerReport{},
 		tick: math.MinInt32, tickStartedAt: now, sampleStartedAt: now,
@@ -249,10 +251,12 @@ func (b *Budget) step(now time.Time, hasStalled bool) (remaining time.Duration) 
 	b.applyLimits()
 	isBusy := b.report.UsedBytesPerSecond > 0
 	for _, d := range b.listDevices() {
-		if isBusy = isBusy || d.tickBytes > 0; getPause(b.report).containsTick(tick) {
-			d.bucket.pauseUntil(now.Add(remaining + time.Millisecond))
-		}
+		isBusy = isBusy || d.tickBytes > 0
 	}
+	if getPause(b.report).containsTick(tick) {
+		b.pauseUntil(now.Add(remaining + time.Millisecond))
+	}
+	b.computation.takeUsage() // This forgets the turns of finished jobs.
 	if isBusy {
 		return min(remaining, heartbeatInterval)
 	}

@@ -30,7 +30,13 @@ func (b *Budget) renewSuspension() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.disturbedUntil = time.Now().Add(2 * heartbeatInterval)
+	b.pauseUntil(b.disturbedUntil)
+}
+
+// pauseUntil holds all paced bulk work.
+func (b *Budget) pauseUntil(resumeAt time.Time) {
+	b.computation.pauseUntil(resumeAt)
 	for _, d := range b.listDevices() {
-		d.bucket.pauseUntil(b.disturbedUntil)
+		d.bucket.pauseUntil(resumeAt)
 	}
 }

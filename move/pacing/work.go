@@ -63,6 +63,15 @@ func (b *Budget) NewReadPacer(work Work) Pacer {
 	return pacer
 }
 
+// NewComputationPacer returns the pacer for a scan of a received file in memory. The download has been charged for its
+// bytes, so the scan only shares the cores for bulk work, and stops during a pause.
+func (b *Budget) NewComputationPacer(work Work) Pacer {
+	if b.config.FixedBytesPerSecond > 0 {
+		return Unlimited{}
+	}
+	return &scanPacer{stream: b.computation.newStream(work.GetStoreId(), work.GetPriority()), slots: b.cpuSlots}
+}
+
 // NewCompactionPacer returns the pacer for compactions. They are no bulk work: the foreground causes
 // them with or without a move, and its reads slow down if they are held back. Bulk writes therefore yield their bytes to them.
 func (b *Budget) NewCompactionPacer() Pacer {

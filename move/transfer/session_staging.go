@@ -127,6 +127,9 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 			LogicalBytes: item.GetLogicalBytes(),
 			IsForwarded:  slices.Contains(slices.Collect(maps.Values(senders)), address),
 		}
+		if item.IsChunk() {
+			request.Chunk = item.Transfer.Chunks[0]
+		}
 		if senders[address] != item.exporter {
 			request.Forwarder, request.ForwarderTimeoutMs = senders[address].Encode(), s.selectForwarderTimeoutMs()
 		}
@@ -158,6 +161,7 @@ func (s *Session) renewStagedFiles(item *Item) {
 		case age >= renewalInterval && !s.calls.IsOutstanding(stage.renewalCallID):
 			sentAt, request := s.calls.Now, proto.CloneOf(stage.request)
 			request.MaxBytesPerSecond, request.Forwarder, request.IsForwarded = s.MaxBytesPerSecond, nil, false
+			request.Chunk = nil // The receiver has checked the records of the file with this checksum.
 			stage.renewalCallID = StartCall(s.calls, stage.address, request, metadataCallTimeout,
 				func(_ *messagepb.Empty, err error) { stage.isStaged, stage.renewedAt = err == nil, sentAt })
 		}

@@ -57,7 +57,7 @@ func Serve(node *kv.Node, groupID uint64, moverConfig mover.Config) (err error) 
 	h.member, err = member.Open(member.Config{
 		ClusterID: "embedded", Address: clusterpb.NewPeerAddress(groupID, self.ID, self.GetAddress(peerPortOffset)),
 		Group: group{h}, Storage: newStorage(node.Database, newReadPacer), Mover: moverConfig, Logger: slog.Default(),
-		StagingDirectory: stagingDirectory,
+		StagingDirectory: stagingDirectory, ComputeChunkSummary: computeChunkSummary,
 		Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 		},

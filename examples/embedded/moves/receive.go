@@ -3,6 +3,7 @@ package moves
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -60,6 +61,31 @@ func (s *store) writeChunk(chunk *clusterpb.Chunk, getPath move.PathFunc) error 
 		}
 	}
 	return kv.CheckCommit(batch.Flush())
+}
+
+// computeChunkSummary is a bulk.ChunkSummarizer.
+func computeChunkSummary(
+	ctx context.Context, content *move.Buffer, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
+) (*clusterpb.Summary, error) {
+	encoded := make([]byte, content.Size())
+	if _, err := content.ReadAt(encoded, 0); err != nil {
+		return nil, err
+	}
+	records, err := kv.DecodeRecords(encoded)
+	if err != nil {
+		return nil, err
+	}
+	summary, bounds := &clusterpb.Summary{}, keyrange.Set{keyRange}
+	for _, record := range records {
+		if !keyrange.ContainsKey(bounds, record.Key) {
+			return nil, fmt.Errorf("key %.64q is outside [%.64q, %.64q)", record.Key, keyRange.Start, keyRange.End)
+		}
+		if err := pacer.Wait(ctx, getRecordBytes(record)); err != nil {
+			return nil, err
+		}
+		hashRecord(record).AddTo(summary)
+	}
+	return summary, nil
 }
 
 // readRecords returns the records of file, which may be nil.

@@ -166,6 +166,7 @@ func runOnce(
 	n.bulk = bulk.NewService(bulk.Config{
 		ClusterID: config.ClusterID, Address: address, Network: bulkTransport, Staging: n.staging, Budget: n.budget,
 		MemoryBytes: resourceBudget.BulkBytes, Descriptors: resourceBudget.BulkDescriptors, ActiveVersion: activeVersion,
+		ComputeChunkSummary: partition.ComputeChunkSummary,
 	})
 	defer n.bulk.Close()
 	diskProbe := &leadership.DiskProbe{OnDiskRead: n.budget.RecordDiskRead}

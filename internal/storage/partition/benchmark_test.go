@@ -19,6 +19,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/bench/workload"
+	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
@@ -170,6 +171,27 @@ func BenchmarkExportChunk(b *testing.B) {
 		}
 		reportThroughput(b, logicalBytes, initialCPUTime)
 		b.ReportMetric(float64(fileBytes)/float64(logicalBytes), "file/logical")
+	})
+}
+
+// BenchmarkComputeChunkSummary measures what a receiver adds to a download: a copy of the file, and the check of its records.
+func BenchmarkComputeChunkSummary(b *testing.B) {
+	runForShapes(b, func(b *testing.B, shape workload.Shape) {
+		view := openLoadedStore(b, shape).openView()
+		defer view.Close()
+		chunk, exported, err := view.ExportChunk(b.Context(), &clusterpb.KeyRange{}, 32<<20, unpaced)
+		requireNoError(b, err)
+		encoded, initialCPUTime := exported.TakeBytes(), getCPUTime()
+		for b.Loop() {
+			content := &move.Buffer{}
+			_, _ = content.Write(encoded)
+			summary, err := ComputeChunkSummary(b.Context(), content, chunk.Range, unpaced)
+			content.Release()
+			if requireNoError(b, err); !summary.HasSameRecords(chunk.Summary) {
+				b.Fatalf("the summary is {%v}, expected {%v}", summary, chunk.Summary)
+			}
+		}
+		reportThroughput(b, uint64(b.N)*chunk.Summary.LogicalBytes, initialCPUTime)
 	})
 }
 

@@ -72,8 +72,8 @@ func TestSourceKeepsItsCopyUntilAnAlteredValueIsFound(t *testing.T) {
 	c.checkReplicas(records.partition, destinationGroup)
 }
 
-// A bit that flips in an exporter's memory, after it has hashed the record, reaches every destination replica.
-// See journal/record-check.md.
+// A receiver recomputes the digest of a chunk when it stages the file, and again after the cutover. This fault lies between
+// the two, and affects every destination replica. See journal/bug-unchecked-chunks.md.
 func TestKnownIssueValueAlteredInEveryReplicaStopsItsPartition(t *testing.T) {
 	const repairTimeout = 5 * time.Second
 	c, members := startCluster(t), listInitialMembers(destinationGroup)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/digest"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
 	"github.com/porchester-graph/bulkmover/move/transfer"
 )
@@ -23,10 +24,11 @@ const (
 )
 
 var (
-	errFileNotHeld = errors.New("the peer does not hold the file")
-	errStagingFull = errors.New("the staging area is full")
-	errDiskLow     = errors.New("the disk is below its margin")
-	errCancelled   = errors.New("the download was cancelled")
+	errFileNotHeld  = errors.New("the peer does not hold the file")
+	errStagingFull  = errors.New("the staging area is full")
+	errDiskLow      = errors.New("the disk is below its margin")
+	errCancelled    = errors.New("the download was cancelled")
+	errWrongRecords = errors.New("the file's records differ from the chunk's summary")
 )
 
 type stagedFileID struct {
@@ -141,7 +143,7 @@ func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func()
 	}
 	if held := n.staging[id]; held != nil && !held.isCorrupt {
 		held.isApplied, held.retainedSince = false, n.now
-		respond(nil)
+		respond(n.checkChunk(request))
 		return
 	}
 	delete(n.staging, id)
@@ -163,12 +165,29 @@ func (n *node) stageFile(request *clusterpb.StageFileRequest, isCancelled func()
 		}
 		if err == nil {
 			n.staging[id], n.everStaged[id] = &stagedFile{sizeBytes: request.File.Size, retainedSince: n.now}, true
+			err = n.checkChunk(request)
 		}
 		respond(err)
 		for _, retry := range started.followers {
 			retry()
 		}
 	})
+}
+
+// checkChunk models the recomputation of a staged chunk's digest.
+func (n *node) checkChunk(request *clusterpb.StageFileRequest) error {
+	if request.Chunk == nil {
+		return nil
+	}
+	actual := &clusterpb.Summary{}
+	for _, member := range n.files[getFileID(request.File)] {
+		digest.HashRecord(encodeKey(member.key), encodeValue(member.value)).AddTo(actual)
+	}
+	if actual.FormatDigest() != request.Chunk.Summary.FormatDigest() {
+		n.counts["chunk refused"]++
+		return errWrongRecords
+	}
+	return nil
 }
 
 // advanceDownload adds one step's bytes to running, up to availableBytes in all, and returns how long they take.
