@@ -2,5 +2,10 @@
 
 package origin
 
-// readFileID returns the unknown fileID: files are identified only on Linux.
-func readFileID(string) (fileID, error) { return fileID{}, nil }
+import "os"
+
+// readFileStatus returns the unknown status: files are identified only on Linux.
+func readFileStatus(path string) (fileStatus, error) {
+	_, err := os.Stat(path)
+	return fileStatus{}, err
+}

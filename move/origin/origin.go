@@ -61,11 +61,11 @@ func (r *Record) DetectChanges() (Changes, error) {
 	} else if err != nil {
 		return Changes{}, err
 	}
-	actualID, err := readFileID(cmp.Or(r.SubjectPath, r.Path))
+	subject, err := readFileStatus(cmp.Or(r.SubjectPath, r.Path))
 	if err != nil {
 		return Changes{}, err
 	}
-	return compareContent(content, actualID, readMachineHash()), nil
+	return compareContent(content, subject.id, readMachineHash()), nil
 }
 
 // compareContent also accepts the content of earlier releases, which can have a zero fileID or no machine hash.
@@ -95,9 +95,16 @@ func (r *Record) Write() error {
 	if err == nil {
 		err = os.Rename(nextPath, r.Path)
 	}
+	if err == nil {
+		err = r.writeChangeTime()
+	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", r.Path, err)
 	}
+	return r.syncDirectory()
+}
+
+func (r *Record) syncDirectory() error {
 	directory, err := os.Open(filepath.Dir(r.Path))
 	if err != nil {
 		return err
@@ -110,9 +117,9 @@ func writeContent(path, subjectPath string) error {
 	if err != nil {
 		return err
 	}
-	id, err := readFileID(subjectPath)
+	subject, err := readFileStatus(subjectPath)
 	if err == nil {
-		_, err = file.Write(append(id[:], readMachineHash()...))
+		_, err = file.Write(append(subject.id[:], readMachineHash()...))
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -29,10 +29,6 @@ func (r *Replica) classifyOpenedLog(metadata *clusterpb.ReplicaMetadata) (proof 
 	if changes, err := r.config.LogOrigin.DetectChanges(); changes.IsCopied || err != nil {
 		r.logger.Warn("the log's files are a copy, or their origin cannot be read, so they may be old", "error", err)
 		opened.IsCopied = true
-		// The operator has accepted the original files, and not a backup of them.
-		if metadata.AcceptedRecovery.GetHasOriginRecord() {
-			metadata.AcceptedRecovery = nil
-		}
 	}
 	// A log deletes its former marker before it uses another.
 	if opened.IsSameMarker, err = r.config.SyncMarker.Supersede(string(metadata.SyncMarkerPath)); err != nil {
@@ -45,7 +41,30 @@ func (r *Replica) classifyOpenedLog(metadata *clusterpb.ReplicaMetadata) (proof 
 	if proof, metadata.LogGeneration = admission.ClassifyLog(opened, readClockValue()); proof.IsProven {
 		return proof, r.startSyncMarker(metadata.LogGeneration)
 	}
+	if !proof.IsCopied {
+		if proof.IsCopied, err = r.detectCopyByFileTimes(opened.Synced.Generation); err != nil {
+			return proof, err
+		}
+	}
+	// The operator has accepted the original files, and not a backup of them.
+	if proof.IsCopied && metadata.AcceptedRecovery.GetHasOriginRecord() {
+		metadata.AcceptedRecovery = nil
+	}
 	return proof, writeMetadata(r.log, metadata)
+}
+
+// detectCopyByFileTimes takes the generation with which the log was opened, which is a time at which the log existed, or 0.
+// It stores a positive result, because this start replaces that generation and modifies the files.
+func (r *Replica) detectCopyByFileTimes(generation uint64) (isCopied bool, err error) {
+	var existedAt time.Time
+	if generation != 0 {
+		existedAt = time.Unix(0, int64(generation))
+	}
+	if isCopied, err = r.config.LogOrigin.DetectCopyByFileTimes(existedAt); !isCopied && err == nil {
+		return false, nil
+	}
+	r.logger.Warn("the times of the log's files do not show that they are the originals, so they may be old", "error", err)
+	return true, r.config.LogOrigin.MarkCopied()
 }
 
 // startSyncMarker keeps the marker at the synced offset of the log, which is proven, from now on.

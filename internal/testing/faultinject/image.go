@@ -1,6 +1,8 @@
 package faultinject
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 
 	"github.com/porchester-graph/bulkmover/internal/storage/raftlog"
@@ -9,9 +11,9 @@ import (
 // ConvertToDiskImage makes a file copy of a data directory equivalent to a block-level snapshot, which keeps creation times.
 // Its node then cannot tell it from the original.
 func ConvertToDiskImage(dataDirectory string) error {
-	record := raftlog.GetOrigin(filepath.Join(dataDirectory, "log"))
-	if changes, err := record.DetectChanges(); err != nil || !changes.IsCopied {
-		return err
+	logDirectory := filepath.Join(dataDirectory, "log")
+	if _, err := os.Stat(logDirectory); errors.Is(err, os.ErrNotExist) {
+		return nil
 	}
-	return record.Write()
+	return raftlog.GetOrigin(logDirectory).Write()
 }

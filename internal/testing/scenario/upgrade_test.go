@@ -64,13 +64,11 @@ func openUpgradeFixture(t *testing.T, path string) *upgradeFixture {
 func (f *upgradeFixture) extractFiles(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	requireNoError(t, os.CopyFS(directory, f.files))
-	// From the fourth release on, a node would notice that its files are copies.
-	if f.BackupRecords != nil {
-		nodeDirectories, err := filepath.Glob(filepath.Join(directory, "node-*"))
-		requireNoError(t, err)
-		for _, nodeDirectory := range nodeDirectories {
-			requireNoError(t, faultinject.ConvertToDiskImage(nodeDirectory))
-		}
+	// A node would notice that its files are copies.
+	nodeDirectories, err := filepath.Glob(filepath.Join(directory, "node-*"))
+	requireNoError(t, err)
+	for _, nodeDirectory := range nodeDirectories {
+		requireNoError(t, faultinject.ConvertToDiskImage(nodeDirectory))
 	}
 	return directory
 }
