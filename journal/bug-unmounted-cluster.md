@@ -19,6 +19,10 @@ permit then covers no other disk. Bare flags and Kubernetes use `BULKMOVER_NEW_C
 
 The private variable with which `dev` skipped the wait is gone, and so is its field in `GetGroupProgressRequest`.
 
+**A regression, found by another model-run tester.** A first `dev` or `cluster init` that was interrupted before its last permit never wrote the others, and the cluster waited for good. Both now
+complete their permits until a node has started, or `env.sh` exists. `dev` fails at once if the permits are used and every data directory is gone
+(`TestPermitsAreWrittenOnlyUntilANodeHasStarted`, `TestInterruptedInitIsCompletedWithItsPermits`).
+
 **What remains.** If every control node has an unused permit or the variable, and no group with partitions runs, the cluster is new by the operator's word.
 
 **Tests.** `TestClusterWithoutItsVolumesDeniesAndAcceptsNothing`, `TestEmptyRecordsStartNoClusterWhileANodeLacksAPermit` and `TestOneTimePermitCoversOnlyItsFirstDataDirectory`.

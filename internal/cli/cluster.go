@@ -14,6 +14,7 @@ import (
 const (
 	nodeConfigFile      = "node.conf"
 	permitDirectoryName = "permit"
+	scriptFile          = "env.sh"
 	maxPlannedGroups    = 3000
 )
 

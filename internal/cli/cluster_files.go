@@ -45,9 +45,11 @@ func (n plannedNode) getListenHost() string {
 	return ""
 }
 
-// needsPermit is false for a node that is added to the files of a cluster, which can have started.
+// needsPermit is false for a node that is added to the files of a cluster, which can have started. The script is written
+// last, so without it the existing files are those of an interrupted command.
 func (d *deployment) needsPermit(node plannedNode) bool {
-	return node.group == 0 && !node.isSpare && len(d.topology.existing) == 0
+	_, err := os.Stat(filepath.Join(d.outputDirectory, scriptFile))
+	return node.group == 0 && !node.isSpare && (len(d.topology.existing) == 0 || errors.Is(err, fs.ErrNotExist))
 }
 
 func (d *deployment) formatConfig(node plannedNode, group []plannedNode) string {
@@ -125,7 +127,7 @@ func (d *deployment) writeFiles() error {
 	}
 	script := fmt.Sprintf("export %s=%s\nexport %s=%s\nexport %s=%s\n", endpointsVariable, quoteForShell(d.getEndpoints()),
 		clusterIDVariable, quoteForShell(d.clusterID), certificatesVariable, quoteForShell(adminDirectory))
-	return os.WriteFile(filepath.Join(d.outputDirectory, "env.sh"), []byte(script), 0o644)
+	return os.WriteFile(filepath.Join(d.outputDirectory, scriptFile), []byte(script), 0o644)
 }
 
 func (d *deployment) issueCertificates(configs map[plannedNode]string) error {

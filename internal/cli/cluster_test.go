@@ -201,3 +201,24 @@ func TestInitAddsGroupsAfterNodeReplacement(t *testing.T) {
 		t.Error("the configuration of the replaced node was written again")
 	}
 }
+
+func TestInterruptedInitIsCompletedWithItsPermits(t *testing.T) {
+	for isInterrupted, expectedCount := range map[bool]int{true: 3, false: 2} {
+		directory := filepath.Join(t.TempDir(), "cluster")
+		arguments := []string{"cluster", "init", directory, "--cluster-id", "c", "--hosts", "a,b,c"}
+		expectExit(t, 0, "", arguments...)
+		removedPaths := []string{filepath.Join(directory, "hosts", "c", "node-3")}
+		if isInterrupted {
+			removedPaths = append(removedPaths, filepath.Join(directory, scriptFile))
+		}
+		for _, path := range removedPaths {
+			if err := os.RemoveAll(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expectExit(t, 0, "", arguments...)
+		if permits, _ := filepath.Glob(filepath.Join(directory, "hosts", "*", "*", permitDirectoryName)); len(permits) != expectedCount {
+			t.Errorf("with isInterrupted %t, the permits are %q; expected %d", isInterrupted, permits, expectedCount)
+		}
+	}
+}

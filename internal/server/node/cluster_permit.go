@@ -40,6 +40,12 @@ func WriteClusterPermit(permitDirectory, clusterID string, nodeID uint64) error 
 	return durablefs.WriteJSON(vfs.Default, filepath.Join(permitDirectory, permitFile), permitContent{ClusterID: clusterID, NodeID: nodeID})
 }
 
+// IsClusterPermitClaimed reports whether a data directory has used the permit in permitDirectory.
+func IsClusterPermitClaimed(permitDirectory string) bool {
+	_, err := os.Stat(filepath.Join(permitDirectory, permitClaimFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // claimClusterPermit returns the permit of the data directory with replicaID. It must precede the node's first answer.
 func claimClusterPermit(config Config, replicaID uint64) clusterpb.ClusterPermit {
 	isClaimed, err := claimOneTimePermit(config.PermitDirectory, permitContent{config.ClusterID, config.ID, replicaID})

@@ -185,10 +185,8 @@ func (c *Cluster) startNodes() error {
 	if err := c.prepareLayout(); err != nil {
 		return err
 	}
-	if errors.Is(layoutError, fs.ErrNotExist) {
-		if err := c.writePermits(); err != nil {
-			return err
-		}
+	if err := c.preparePermits(errors.Is(layoutError, fs.ErrNotExist)); err != nil {
+		return err
 	}
 	if err := c.issueCertificates(); err != nil {
 		return err
@@ -200,23 +198,6 @@ func (c *Cluster) startNodes() error {
 			}
 		}
 		if err := c.startNodeLocked(node); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Cluster) getPermitDirectory(nodeID uint64) string {
-	return filepath.Join(c.config.Directory, "permits", strconv.FormatUint(nodeID, 10))
-}
-
-// writePermits replaces any permits of an earlier layout.
-func (c *Cluster) writePermits() error {
-	for id := uint64(1); id <= nodesPerGroup; id++ {
-		if err := os.RemoveAll(c.getPermitDirectory(id)); err != nil {
-			return err
-		}
-		if err := servernode.WriteClusterPermit(c.getPermitDirectory(id), c.layout.ClusterID, id); err != nil {
 			return err
 		}
 	}
