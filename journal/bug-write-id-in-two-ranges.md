@@ -21,6 +21,9 @@ A position from before the finalization is the same in all ranges. It stays vali
 
 **Tests.** `scenario.TestWriteIDAppliesOnceInAllRanges` sends each ID to three ranges at once, across two splits and two moves. `TestUnmetConditionIsTheResultInEveryRange`, `node.TestScopedPositionBelongsToOneRange`.
 
+**A regression, found by another model-run tester.** `export` and `import` recognize a partition's creation by the high bits of its position, which the offset changed. The finalization
+therefore ended both with "dropped and created again". They now remove the offset first (`TestCreationIndexOutlastsTheFinalization`). The previous release's commands cannot, so they must not run across the finalization.
+
 **Cost.** A write with another range's position takes up to two more log entries and a read index. Its repetition waits while the issuer is unavailable; a first attempt waits 1 s, and is then refused as stale.
 The Go client meets this only for a write whose answer is lost during a split. Other writes hash the range's name twice; [the benchmark](bug-multi-get-across-ranges.md#cost) has them.
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
-	"github.com/porchester-graph/bulkmover/move/storemachine"
+	"github.com/porchester-graph/bulkmover/internal/server/node"
 )
 
 // identifyPartition returns a function that fails if partition name has been dropped since this call. It compares the
@@ -13,7 +13,7 @@ func (in *invocation) identifyPartition(name string) (checkSamePartition func() 
 	fetchRangeIndex := func() (uint64, error) {
 		response, err := bulkmoverpb.NewKVClient(in.client).
 			GetWritePosition(in.ctx, &bulkmoverpb.GetWritePositionRequest{Partition: name})
-		return response.GetWritePosition() / storemachine.NewWritePosition(1), err
+		return node.GetCreationIndex(name, response.GetWritePosition()), err
 	}
 	expectedIndex, err := fetchRangeIndex()
 	return func() error {

@@ -41,6 +41,12 @@ func getTablePosition(name string, position uint64) uint64 {
 	return (position - getPositionOffset(name)) &^ scopedBit
 }
 
+// GetCreationIndex returns what all write positions of one creation of partition have in common, before and after cluster
+// version 6. position must be from its lowest range.
+func GetCreationIndex(partition string, position uint64) uint64 {
+	return getTablePosition(partition, position) / storemachine.NewWritePosition(1)
+}
+
 // getClientPosition returns the write_position for a position in the table of the range with name.
 func (n *node) getClientPosition(name string, tablePosition uint64) uint64 {
 	if n.activeVersion.Get() < clusterpb.ClusterVersion6 {

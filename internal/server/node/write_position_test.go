@@ -28,3 +28,14 @@ func TestScopedPositionBelongsToOneRange(t *testing.T) {
 		}
 	}
 }
+
+func TestCreationIndexOutlastsTheFinalization(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for iteration := range 1000 {
+		name, creationID := fmt.Sprint("p", iteration), random.Uint64N(1<<19)
+		position := storemachine.NewWritePosition(creationID) + random.Uint64N(1<<43)
+		if before, after := GetCreationIndex(name, position), GetCreationIndex(name, scopePosition(name, position)); before != creationID || after != creationID {
+			t.Fatalf("creation %d of partition %q has index %d before the finalization, and %d after it", creationID, name, before, after)
+		}
+	}
+}
