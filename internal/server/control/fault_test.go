@@ -51,6 +51,8 @@ func runLifecycle(c *testCluster) {
 	requireRefusal(c, (*Service).Lookup, &bulkmoverpb.LookupRequest{Partition: "p"}, reasonNotFound, "does not exist")
 	requireEqual(t, "the partition count after the drop", len(c.groups[2].listOwnedPartitions()), 0)
 	createPartition(2)
+	// The tracker's last steps run in the background, and must be among the counted ones in every run.
+	waitUntil(t, "the dropped partition's kept copy is released", func() bool { return !c.getMove(first.Id).Progress.SourceRetained })
 
 	// A command of a failed attempt or of a deposed leader arrives last, and must change nothing.
 	for _, group := range c.groups {
@@ -75,7 +77,7 @@ func runLifecycle(c *testCluster) {
 func TestLifecycleSurvivesEachFaultAtEachStep(t *testing.T) {
 	t.Parallel()
 	// The final run, which has no fault, checks that stepCount covers every step.
-	const stepCount = 20
+	const stepCount = 22
 	var runs errgroup.Group
 	runs.SetLimit(stepCount)
 	for _, kind := range []faultKind{
