@@ -22,6 +22,9 @@ No comparison uses an index from before a gap, which is a failed exchange or a p
 exchange must have ended, so a process that runs never sees one expire. The first answer after a gap is compared without the tolerance. Readiness also needs recent answers
 of a majority, none with a later term. The health check answers NOT_SERVING instead of a result that is over 2 s old.
 
+A second model-run tester found a race in that check, in 2 of 67 pauses of a leader: it took the leader's ID from before the node stepped down, and the term from after it.
+Both now come from one read (`TestLeaderThatStepsDownDuringTheCheckIsNotReady`).
+
 A pause under about 1.2 s, or 2 s in an idle group, is no gap. The reports can be that old, as the manual now says.
 
 Not chosen: a fixed age for the leader's index, because no follower behind a link with over half that round trip would be current under steady writes; and a read index for each probe,

@@ -73,3 +73,17 @@ func TestReplicaIsNotReadyOnAnswersFromBeforeItsPause(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderThatStepsDownDuringTheCheckIsNotReady(t *testing.T) {
+	r, _ := newTestReplica(t, newVoters(3))
+	r.isRunning.Store(true)
+	r.peers.findings.Proof.IsProven = true
+	r.leadership.Store(&Leadership{NodeID: 1, Term: 1, IsLeader: true})
+	own := r.GetStatus()
+	r.leadership.Store(&Leadership{NodeID: 2, Term: 2})
+	r.peers.peers[2] = &peer{startedAt: time.Now()}
+	r.peers.peers[2].recordAnswer(newAnswer(r.appliedIndex+40), 0, 0, time.Hour, time.Now())
+	if r.checkReady(own) == nil {
+		t.Error("the former leader is ready in its successor's term, without that node's entries")
+	}
+}
