@@ -37,6 +37,15 @@ func GetPartitionName(name string) string {
 	return name
 }
 
+// ResolvePartitionName is GetPartitionName for a range whose bounds, which may be nil, are known. It is also right for a
+// partition of the third release, whose name can have the form of a range's.
+func ResolvePartitionName(name string, bounds *RangeBounds) string {
+	if len(bounds.GetStartKey()) == 0 {
+		return name
+	}
+	return GetPartitionName(name)
+}
+
 // IsRangeName reports whether name is that of a range other than its partition's lowest.
 func IsRangeName(name string) bool {
 	if len(name) <= rangeNameSuffixBytes || name[len(name)-rangeNameSuffixBytes] != rangeNameSeparator {

@@ -149,7 +149,7 @@ func (f *moveStartFlags) startMove(in *invocation, request *bulkmoverpb.StartMov
 }
 
 func describeMoveStart(move *bulkmoverpb.Move) string {
-	subject := fmt.Sprintf("partition %q", messagepb.GetPartitionName(move.Partition))
+	subject := fmt.Sprintf("partition %q", messagepb.ResolvePartitionName(move.Partition, move.Bounds))
 	if move.Bounds != nil {
 		subject = fmt.Sprintf("range %s of %s", move.Bounds.Format(), subject)
 	}

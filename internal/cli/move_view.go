@@ -77,7 +77,7 @@ func newMoveView(move *bulkmoverpb.Move) moveView {
 	progress, options := move.GetProgress(), move.GetOptions()
 	state := cmp.Or(progress.GetState(), bulkmoverpb.MoveState_MOVE_STATE_QUEUED)
 	view := moveView{
-		ID: move.Id, Partition: messagepb.GetPartitionName(move.Partition),
+		ID: move.Id, Partition: messagepb.ResolvePartitionName(move.Partition, move.Bounds),
 		Range: newBoundsView(move.Bounds), label: messagepb.FormatRangeLabel(move.Partition, move.Bounds),
 		SourceGroup: move.SourceGroup, DestinationGroup: move.DestinationGroup,
 		State: state.FormatName(), TimeLeftMs: progress.EstimateTimeLeftMs(),

@@ -44,7 +44,8 @@ func (v partitionView) formatDigest() string {
 func newPartitionView(partition *bulkmoverpb.Partition) partitionView {
 	partition.ClearProvisionalDigest()
 	return partitionView{
-		Name: messagepb.GetPartitionName(partition.Name), CreationID: partition.CreationId, Group: partition.Group, Epoch: partition.Epoch,
+		Name:       messagepb.ResolvePartitionName(partition.Name, partition.Bounds),
+		CreationID: partition.CreationId, Group: partition.Group, Epoch: partition.Epoch,
 		Version: partition.Version, KeyCount: partition.KeyCount, LogicalBytes: partition.LogicalBytes,
 		Digest: partition.Digest, IsDigestProvisional: partition.IsDigestProvisional,
 		StoredBytes: partition.StoredBytes, Load: newLoadView(partition.Load),

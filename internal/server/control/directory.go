@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -206,7 +207,7 @@ func (s *session) checkNameIsFree(name string, groupID uint64) error {
 func (s *Service) DropPartition(
 	ctx context.Context, request *bulkmoverpb.PartitionRequest,
 ) (*bulkmoverpb.Empty, error) {
-	if err := validateWholePartition(request.Name); err != nil {
+	if err := bulkmoverpb.ValidatePartitionName(request.Name); err != nil {
 		return nil, err
 	}
 	return runOrderedAction(ctx, s, "DropPartition", controlrecord.FormatEntryKey(request.Name), request,
@@ -227,8 +228,12 @@ func (a *orderedAction) dropPartition(
 	var intents []*partitionIntent
 	err := a.commitChanges(func(changes *changeSet) error {
 		entries := a.getRecordsView().ListEntries(request.Name)
-		if len(entries) == 0 && !a.isRepeated() {
-			return a.newUnknownPartitionError(request.Name)
+		switch {
+		case len(entries) == 0 && !a.isRepeated():
+			return cmp.Or(validateWholePartition(request.Name), a.newUnknownPartitionError(request.Name))
+		case len(a.entries[request.Name].GetBounds().GetStartKey()) > 0:
+			// The name alone does not show a range: a partition of the third release can have any name.
+			return validateWholePartition(request.Name)
 		}
 		for _, entry := range entries {
 			intent, err := a.beginDrop(changes, entry)
@@ -254,7 +259,7 @@ func (a *orderedAction) dropPartition(
 func (s *session) beginDrop(changes *changeSet, entry *clusterpb.DirectoryEntry) (*partitionIntent, error) {
 	if id, isMoving := s.openMoveIDByPartition[entry.Name]; isMoving {
 		return nil, bulkmoverpb.NewInvalid("partition %q cannot be dropped during move %d; cancel the move or wait for it",
-			messagepb.GetPartitionName(entry.Name), id)
+			messagepb.ResolvePartitionName(entry.Name, entry.Bounds), id)
 	}
 	if err := s.checkNoPendingAbort(entry); err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ func (r *reconciliation) fetchReport(ctx context.Context, kind ownership.ReadKin
 // checkMovedKeysServed returns nil once the present owner of each key that move has carried has answered a linearizable read.
 func (s *session) checkMovedKeysServed(ctx context.Context, move *bulkmoverpb.Move) error {
 	parts := inspectRecords(s, func(records *ownership.Records) []*clusterpb.DirectoryEntry {
-		return records.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds)
+		return records.ListOverlappingRanges(messagepb.ResolvePartitionName(move.Partition, move.Bounds), move.Bounds)
 	})
 	if len(parts) == 0 {
 		return bulkmoverpb.NewUnavailable("the directory has no range with the keys of move %d", move.Id)

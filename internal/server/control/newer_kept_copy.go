@@ -42,7 +42,7 @@ func (s *session) listKeptCopyRestrictions() map[string]string {
 			continue
 		}
 		move := s.moves[id].Move
-		for _, entry := range records.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds) {
+		for _, entry := range records.ListOverlappingRanges(messagepb.ResolvePartitionName(move.Partition, move.Bounds), move.Bounds) {
 			if ownership.GetCreationID(entry) < id {
 				restrictions[entry.Name] = restriction
 			}

@@ -124,7 +124,7 @@ func NewInventory(status *messagepb.GroupStatus, isChecked bool) *Inventory {
 	}
 	for name, owned := range status.Inventory.GetOwnedPartitions() {
 		inventory.Claims = append(inventory.Claims, Claim{
-			GroupID: status.Id, Name: name, Partition: messagepb.GetPartitionName(name), Bounds: toKeyRange(owned.Bounds),
+			GroupID: status.Id, Name: name, Partition: messagepb.ResolvePartitionName(name, owned.Bounds), Bounds: toKeyRange(owned.Bounds),
 			OperationID: owned.OperationId, Epoch: owned.Epoch, CreationID: owned.CreationId, IsCreationKnown: owned.IsCreationKnown,
 		})
 	}
@@ -142,7 +142,8 @@ func (i *Inventory) hasClaim(claim Claim) bool {
 
 // describeIncoming returns the keys and the move of the incoming copy with name.
 func (i *Inventory) describeIncoming(name string) Claim {
-	return Claim{Partition: messagepb.GetPartitionName(name), Bounds: toKeyRange(i.IncomingBounds[name]), OperationID: i.IncomingMoveIDs[name]}
+	bounds := i.IncomingBounds[name]
+	return Claim{Partition: messagepb.ResolvePartitionName(name, bounds), Bounds: toKeyRange(bounds), OperationID: i.IncomingMoveIDs[name]}
 }
 
 // listIncomingNames returns, in order, the names of the incoming copies that have a key of claim.
@@ -182,7 +183,7 @@ func (s Survey) hasLaterCreation(claim Claim) bool {
 	span := newCreationSpan(claim)
 	for _, destination := range s {
 		for name, creationID := range destination.IncomingCreationIDs {
-			if creationID > span.minOperationID && messagepb.GetPartitionName(name) == claim.Partition {
+			if creationID > span.minOperationID && destination.describeIncoming(name).Partition == claim.Partition {
 				return true
 			}
 		}

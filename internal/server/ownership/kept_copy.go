@@ -53,7 +53,7 @@ func (d *decision) releaseForgottenCopy(outgoing *clusterpb.OutgoingMove) {
 	if !d.IsPartitionDroppedSince(move) {
 		// A split can have left a part at the destination, which has then lost it or serves an older copy.
 		canHaveOlderPart := !isSuperseded || !group.History.Matches(d.move.DestinationHistory)
-		for _, part := range d.ListOverlappingRanges(messagepb.GetPartitionName(move.Partition), move.Bounds) {
+		for _, part := range d.ListOverlappingRanges(messagepb.ResolvePartitionName(move.Partition, move.Bounds), move.Bounds) {
 			if canHaveOlderPart && part.Group == move.DestinationGroup && part.CompletedMoveId <= move.Id {
 				return
 			}

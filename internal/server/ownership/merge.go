@@ -45,8 +45,9 @@ func (r *Records) FindUnfinishedMerge(entry *clusterpb.DirectoryEntry) *clusterp
 func (r *Records) FindRetainedMove(lower, upper *clusterpb.DirectoryEntry) (oldest *clusterpb.MoveRecord) {
 	merged := Claim{Partition: messagepb.GetPartitionName(upper.Name), Bounds: toKeyRange(messagepb.JoinBounds(lower.Bounds, upper.Bounds))}
 	for id, record := range r.Moves {
+		partition := messagepb.ResolvePartitionName(record.Move.GetPartition(), record.Move.GetBounds())
 		if IsSourceRetained(record) && id > GetCreationID(upper) && (oldest == nil || id < oldest.Move.Id) &&
-			merged.overlaps(Claim{Partition: messagepb.GetPartitionName(record.Move.Partition), Bounds: toKeyRange(record.Move.Bounds)}) {
+			merged.overlaps(Claim{Partition: partition, Bounds: toKeyRange(record.Move.Bounds)}) {
 			oldest = record
 		}
 	}

@@ -93,7 +93,7 @@ func (r *Records) NewMoveSpec(record *clusterpb.MoveRecord) *clusterpb.MoveSpec 
 	}
 	if creationID := GetCreationID(r.Entries[move.Partition]); creationID < move.Id {
 		// No store of the partition may precede the ID.
-		spec.CreationId = min(creationID, cmp.Or(r.Entries[messagepb.GetPartitionName(move.Partition)].GetServedOperationId(), creationID))
+		spec.CreationId = min(creationID, cmp.Or(r.Entries[messagepb.ResolvePartitionName(move.Partition, move.Bounds)].GetServedOperationId(), creationID))
 	}
 	return spec
 }

@@ -76,7 +76,7 @@ func (r *Records) FindRange(partition string, key []byte) *clusterpb.DirectoryEn
 
 // FindUnfinishedSplit returns the upper part of the unfinished split of the range of entry, or nil.
 func (r *Records) FindUnfinishedSplit(entry *clusterpb.DirectoryEntry) *clusterpb.DirectoryEntry {
-	for _, upper := range r.Ranges[messagepb.GetPartitionName(entry.Name)] {
+	for _, upper := range r.Ranges[messagepb.ResolvePartitionName(entry.Name, entry.Bounds)] {
 		if IsUnfinishedSplit(upper) && entry.Bounds.ContainsKey(upper.Bounds.StartKey) {
 			return upper
 		}

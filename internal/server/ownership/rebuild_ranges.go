@@ -52,7 +52,7 @@ func (p *rebuildPlan) listCandidates() map[string][]candidate {
 		}
 		name := move.Spec.Partition
 		found := candidate{descriptor: move.Range, storeIDs: []uint64{id}, creationID: move.Spec.CreationId, isMissing: move.Delivered, Claim: Claim{
-			GroupID: move.Spec.Destination.GetId(), Name: name, Partition: messagepb.GetPartitionName(name),
+			GroupID: move.Spec.Destination.GetId(), Name: name, Partition: messagepb.ResolvePartitionName(name, move.Range.GetBounds()),
 			Bounds: toKeyRange(move.Range.GetBounds()), OperationID: id, Epoch: move.Epoch,
 			CreationID: move.Spec.CreationId, IsCreationKnown: move.Spec.CreationId != 0,
 		}}

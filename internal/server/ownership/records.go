@@ -150,8 +150,10 @@ func (r *Records) ListGarbage(groupID uint64, inventory *messagepb.GroupInventor
 		garbage := Garbage{Command: NewDiscardCommand(name, moveID), moveID: moveID}
 		if entry := r.Entries[name]; entry != nil && entry.OperationId <= moveID {
 			// The copy can be from before any split of the range.
-			garbage.Successors = r.ListOverlappingRanges(messagepb.GetPartitionName(name), &messagepb.RangeBounds{StartKey: entry.Bounds.GetStartKey()})
-		} else if lowest := r.Entries[messagepb.GetPartitionName(name)]; lowest != nil && lowest.OperationId <= moveID {
+			partition := messagepb.ResolvePartitionName(name, entry.Bounds)
+			garbage.Successors = r.ListOverlappingRanges(partition, &messagepb.RangeBounds{StartKey: entry.Bounds.GetStartKey()})
+		} else if lowest := r.Entries[messagepb.ResolvePartitionName(name, inventory.IncomingBounds[name])]; lowest != nil &&
+			lowest.OperationId <= moveID {
 			// The range has been merged since.
 			garbage.Successors = r.ListOverlappingRanges(lowest.Name, nil)
 		}
@@ -172,7 +174,8 @@ func IsDroppedSince(entry *clusterpb.DirectoryEntry, move *messagepb.Move) bool 
 // IsPartitionDroppedSince is IsDroppedSince for every key of move. A range's entry can also end in a merge, or begin again
 // in a split, while the lowest range's entry lasts as long as the partition.
 func (r *Records) IsPartitionDroppedSince(move *messagepb.Move) bool {
-	return IsDroppedSince(r.Entries[move.Partition], move) && IsDroppedSince(r.Entries[messagepb.GetPartitionName(move.Partition)], move)
+	return IsDroppedSince(r.Entries[move.Partition], move) &&
+		IsDroppedSince(r.Entries[messagepb.ResolvePartitionName(move.Partition, move.Bounds)], move)
 }
 
 // ListMovesOfGroup returns, oldest first, the moves from or to groupID that are open or need a tracker.

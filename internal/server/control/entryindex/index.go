@@ -47,7 +47,7 @@ func (x *Index) addToCounts(entry *clusterpb.DirectoryEntry, change int) {
 	if entry.State == clusterpb.DirectoryEntry_STATE_ACTIVE {
 		x.activeCounts[entry.Group] += change
 	}
-	partition := messagepb.GetPartitionName(entry.Name)
+	partition := messagepb.ResolvePartitionName(entry.Name, entry.Bounds)
 	x.rangeCounts[partition] += change
 	if index, isListed := slices.BinarySearch(x.partitionNames, partition); !isListed {
 		x.partitionNames = slices.Insert(x.partitionNames, index, partition)

@@ -13,8 +13,10 @@ import (
 func TestIndexEqualsAScanOfTheEntries(t *testing.T) {
 	random, index, entries := rand.New(rand.NewPCG(1, 0)), New(), map[string]*clusterpb.DirectoryEntry{}
 	for step := range 5000 {
-		name := messagepb.FormatRangeName(string(rune('a'+random.IntN(5))), make([]byte, random.IntN(3)))
+		partition, startKey := string(rune('a'+random.IntN(5))), make([]byte, random.IntN(3))
+		name := messagepb.FormatRangeName(partition, startKey)
 		entry := &clusterpb.DirectoryEntry{Name: name, Group: random.Uint64N(3), State: clusterpb.DirectoryEntry_State(random.IntN(3))}
+		entry.Bounds = &messagepb.RangeBounds{StartKey: startKey}
 		if random.IntN(2) == 0 {
 			index.ReplaceEntry(entries[name], nil)
 			delete(entries, name)
