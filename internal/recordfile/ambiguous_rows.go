@@ -18,7 +18,7 @@ func (h *delimitedHeader) checkRow(text, key, value []byte) error {
 	switch {
 	case bytes.HasPrefix(text, byteOrderMark):
 		return errInnerByteOrderMark
-	case h.isColumnName(key) && h.isColumnName(value) && !bytes.EqualFold(key, value):
+	case h.isRepeatedBy(text, key, value):
 		return fmt.Errorf("the row %.40q repeats the header; %s; to store it as a record, use JSON Lines", bytes.TrimSpace(text), joinedFilesHint)
 	case !h.mayLackQuoting:
 		return nil
@@ -30,6 +30,24 @@ func (h *delimitedHeader) checkRow(text, key, value []byte) error {
 			"if they are one row, pass --format csv; %s", bytes.Count(text, []byte{'\n'})+1, quotingRule)
 	}
 	return nil
+}
+
+// isRepeatedBy reports whether the row text can be the header of another file. If columns are ignored, that has the names of
+// the key and the value in their columns, or all names in any order.
+func (h *delimitedHeader) isRepeatedBy(text, key, value []byte) bool {
+	if !h.isColumnName(key) || !h.isColumnName(value) || bytes.EqualFold(key, value) {
+		return false
+	}
+	if h.columnCount == 0 || bytes.EqualFold(key, []byte(h.key.name)) && bytes.EqualFold(value, []byte(h.value.name)) {
+		return true
+	}
+	decoder, missingNames := rowDecoder{header: h}, slices.Clone(h.names)
+	for range h.columnCount {
+		var field []byte
+		field, text, _, _ = decoder.decodeField(text) // The caller has decoded the same text without an error.
+		missingNames = slices.DeleteFunc(missingNames, func(name []byte) bool { return bytes.EqualFold(name, field) })
+	}
+	return len(missingNames) == 0
 }
 
 func (h *delimitedHeader) isColumnName(field []byte) bool {

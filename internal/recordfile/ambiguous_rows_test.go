@@ -20,6 +20,7 @@ func TestAmbiguousRowIsRefusedWithItsLine(t *testing.T) {
 		{csv, "key,value\na,1\nkey_base64,value\nYg==,2\n", repeatedHeader},
 		{csv, "key_base64,value_base64\nYQ==,\nkey_base64,value_base64\n", repeatedHeader},
 		{named, "id\tname\temail\n1\ta\tb\nname\temail\tid\n", repeatedHeader},
+		{named, "id\tname\temail\n1\ta\tb\nID\tphone\temail\n", repeatedHeader},
 		{csv, "key,value\na,1\n\uFEFF\"key\",\"value\"\n", "byte order mark"},
 		{csv, encodeUTF16("key,value\na,1\n") + encodeUTF16("b,2\n"), "byte order mark"},
 		{Layout{Format: TSV}, "key\tvalue\na\t1\nb\t\"Weird Al\nc\t2\n\nd\t12\"\ne\t4\n", joinedRows},
@@ -41,6 +42,10 @@ func TestUnambiguousRowIsRead(t *testing.T) {
 		expected []string
 	}{
 		{Layout{Format: TSV}, "key\tvalue\na\t\"b\nc\"\n\"d\ne\"\tf\n", []string{"a", "b\nc", "d\ne", "f"}},
+		{
+			Layout{Format: CSV, KeyColumn: "word", ValueColumn: "next"}, "word,next,count\nword,count,17\nnext,word,17\ncount,next,next\n",
+			[]string{"word", "count", "next", "word", "count", "next"},
+		},
 		{Layout{Format: CSV}, "key\tvalue\na\t\"b\nc\td\"\n", []string{"a", "b\nc\td"}},
 		{Layout{Format: CSV, IsFormatInferred: true}, "key,value\na,\"b\nc,d\"\n", []string{"a", "b\nc,d"}},
 		{Layout{Format: CSV}, "key,value\nkey,1\nvalue,value\n\"\uFEFFa\",key\n", []string{"key", "1", "value", "value", "\uFEFFa", "key"}},
