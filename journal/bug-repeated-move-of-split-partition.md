@@ -14,7 +14,11 @@ after the ranges have been merged. A dry run checks each move, and the space tha
 | Show the request ID in `Move` | The released nodes would not, and the command would plan again. |
 | Start nothing once the ID is known | An interrupted command could never be finished, and would exit 0. |
 
+The first fix looked only at moves with later IDs. A model-run tester held a move out of the destination open during the first command, which skipped that range;
+the repetition then moved it back. A first command is now refused while a range is moving to another group, and a move that completed after the first own one was created counts as later.
+
 **Cost.** One dry run for each range and destination in the partition's listed moves. If every range is already at the destination,
 a new ID is now an error, as for a partition that is not split: nothing would record it, so its repetition could undo a later move.
 
-**Tests.** `TestRepeatedMoveOfSplitPartitionReturnsItsMoves`, `TestRepeatedMoveOfSplitPartitionStartsOnlyWhatIsMissing`.
+**Tests.** `TestRepeatedMoveOfSplitPartitionReturnsItsMoves`, `TestRepeatedMoveOfSplitPartitionStartsOnlyWhatIsMissing`,
+`TestRepeatedMoveOfSplitPartitionKeepsLaterCutoverOfEarlierMove`.

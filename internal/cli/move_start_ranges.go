@@ -23,11 +23,12 @@ func newLookupMove(move *bulkmoverpb.Move) rebalance.Move {
 
 // moveHistory has the listed moves of one partition, in order of ID.
 type moveHistory struct {
-	// own are the moves that an earlier command with the same --request-id has started, and later those of others since then.
-	own, later []*bulkmoverpb.Move
+	// own are the moves that an earlier command with the same --request-id has started, and later those of others that have
+	// started or completed since then. open are those that have not ended.
+	own, later, open []*bulkmoverpb.Move
 }
 
-// fetchMoveHistory returns an empty history unless an earlier command with the request ID of request has moved ranges.
+// fetchMoveHistory returns no own or later move unless an earlier command with the request ID of request has moved ranges.
 func (in *invocation) fetchMoveHistory(request *bulkmoverpb.StartMoveRequest) (history moveHistory, _ error) {
 	if request.RequestId == "" || request.RangeKey != nil || request.ReversesMoveId != 0 || messagepb.IsRangeName(request.Partition) {
 		return history, nil
@@ -66,6 +67,15 @@ func (in *invocation) fetchMoveHistory(request *bulkmoverpb.StartMoveRequest) (h
 			history.later = append(history.later, move)
 		}
 	}
+	for _, move := range moves {
+		switch {
+		case move.EndedUnixMs == 0:
+			history.open = append(history.open, move)
+		case len(history.own) > 0 && move.Id < history.own[0].Id && move.EndedUnixMs > history.own[0].CreatedUnixMs &&
+			move.Progress.GetState() == bulkmoverpb.MoveState_MOVE_STATE_COMPLETED:
+			history.later = append(history.later, move)
+		}
+	}
 	return history, nil
 }
 
@@ -91,6 +101,13 @@ func (h moveHistory) isSettled(part *bulkmoverpb.Partition) bool {
 
 // moveAllRanges runs request for each range of a split partition that is not at its destination. history is from fetchMoveHistory.
 func (f *moveStartFlags) moveAllRanges(in *invocation, request *bulkmoverpb.StartMoveRequest, history moveHistory) error {
+	// Nothing would record that the command has skipped a range that is leaving the destination, so a repetition would move it back.
+	for _, move := range history.open {
+		if len(history.own) == 0 && move.DestinationGroup != request.DestinationGroup {
+			return fmt.Errorf("range %s of partition %q is moving to group %d; wait for move %d, or cancel it",
+				move.Bounds.Format(), request.Partition, move.DestinationGroup, move.Id)
+		}
+	}
 	planID := cmp.Or(request.RequestId, rand.Text())
 	planMoves := func() (*rebalance.Plan, error) {
 		plan := &rebalance.Plan{ID: planID, Moves: mapSlice(history.own, newLookupMove)}
