@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -35,4 +36,27 @@ func TestFluctuatingBacklogIsNoConvergence(t *testing.T) {
 		}
 	}
 	t.Error("20 batches of 100 bytes did not end the backup of a range of 1,000 bytes")
+}
+
+// Each batch copies 1,000 bytes of a range of 50,000, while 40 entries of 10 bytes arrive. An import adds 120 entries of 1,000.
+func TestBackupConvergesAfterImport(t *testing.T) {
+	const batchBytes, rangeBytes = 1000, 50_000
+	for _, test := range []struct{ initialEntryCount, importBatchIndex int }{{0, 0}, {1000, 5}, {1000, 11}} {
+		var check convergenceCheck
+		entrySizes, copiedCount := slices.Repeat([]uint64{10}, test.initialEntryCount), 0
+		for batchIndex := 0; batchIndex == 0 || copiedCount < len(entrySizes); batchIndex++ {
+			if batchIndex == test.importBatchIndex {
+				entrySizes = append(entrySizes, slices.Repeat([]uint64{1000}, 120)...)
+			}
+			entrySizes = append(entrySizes, slices.Repeat([]uint64{10}, 40)...)
+			var copiedBytes uint64
+			for ; copiedBytes < batchBytes && copiedCount < len(entrySizes); copiedCount++ {
+				copiedBytes += entrySizes[copiedCount]
+			}
+			checkpoint := &clusterpb.Checkpoint{ChangesThrough: uint64(copiedCount), MaxExportIndex: uint64(len(entrySizes))}
+			if check.recordBatch(checkpoint, copiedBytes, rangeBytes) {
+				t.Fatalf("with %+v, the backup ended at {%v}", test, checkpoint)
+			}
+		}
+	}
 }
