@@ -28,7 +28,7 @@ Several bugs had one cause: the code deleted, denied or omitted something becaus
 
 ## Left
 
-- Listings that always omit the newest manifest make `restore` take the previous backup. It prints the ID that it takes. `prune` keeps that manifest's files if its run wrote any.
+- Listings that always omit the newest manifest and all files of its run make `restore` take the previous backup. It prints the ID that it takes. `prune` keeps that manifest's files if its run wrote any.
 - A directory that does not exist is an empty location, because the first `create` must make it. With an unmounted volume, `create` writes a full backup
   below the mount point, and `list` prints "no finished backup" and exits 0. `restore`, `verify` and `prune` fail.
 - `backup restore LOCATION NAME` takes the only partition of a location that has no trace of NAME. That is documented, and the command prints which it takes.

@@ -16,7 +16,14 @@ is deleted at once only if a manifest that was read shows it to be obsolete, and
 | Expire a checkpoint by the location's clock alone | One step of that clock expires that of a running backup. The first fix only delayed the deletion of the run's own files, and so still lost those of its base. Both clocks must agree now. |
 | Refuse a location whose clock differs | It does not cover a step either, and stops backups for no reason. |
 
-**Cost.** The files of an expired checkpoint, or of a killed `prune`, stay 7 days longer. Each command lists the manifests twice.
+The first fix read the location's clock by a write before it deleted anything, so a model-run tester could not prune a full disk. The clock is now read only for what
+the local one shows as expired. If that fails, the newest manifest's modification time stands in for it, and no list of unreferenced files expires. `prune` exits with 1 if that has kept something.
 
-**Tests.** `TestReportedBackupsSurviveFaultyLocation`, the tests in `prune_absence_test.go`, `TestListingHasSuccessorOfVanishedEntry`,
+A restore also reads by name the manifest of each later run that has a file, which finds one that every listing omits. If the listings omit those files too, only an object
+with a fixed name could show the backup. Earlier releases write none, and concurrent runs could not update it without conditional writes, so that case is open.
+
+**Cost.** A restore lists the partition's files once more. The files of an expired checkpoint, or of a killed `prune`, stay 7 days longer. Each command lists the manifests twice.
+
+**Tests.** `TestPruneFreesFullLocation`, `TestRestoreFindsManifestThatNoListingHas`, `TestRestoreFindsBackupWithoutListedObject` (expected to fail),
+`TestReportedBackupsSurviveFaultyLocation`, the tests in `prune_absence_test.go`, `TestListingHasSuccessorOfVanishedEntry`,
 `TestListingDoesNotOmitEntryAfterFalseNotExist`. `TestPruneDeletesOnlyWhatHasExpired` now expects the delay, and both of its sides.

@@ -262,7 +262,7 @@ func (c *creation) copyRange(ctx context.Context, described *bulkmoverpb.Partiti
 	reason := findFullCopyReason(earlier, held)
 	if reason == "" && earlier != nil {
 		c.reportProgress(0, "checking the files of earlier backups")
-		if err := c.run.CheckRange(ctx, earlier); errors.Is(err, repository.ErrDamaged) {
+		if err := c.run.CheckRange(ctx, earlier); repository.IsUnusable(err) {
 			reason = fmt.Sprintf("its earlier files cannot be reused (%v)", err)
 		} else if err != nil {
 			return rejectedError{err}
@@ -283,7 +283,7 @@ func (c *creation) copyRange(ctx context.Context, described *bulkmoverpb.Partiti
 		c.replaceRanges(bounds)
 		return err
 	case errors.Is(err, errOutrun):
-		c.replaceRanges(bounds) // A new copy is smaller than the changes that this one lacks.
+		c.replaceRanges(bounds) // Repeated runs would otherwise add to these changes without a limit.
 		return rejectedError{err}
 	case errors.Is(err, errOwnerChanged):
 		return err

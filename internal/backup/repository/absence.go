@@ -29,11 +29,14 @@ func readObject(ctx context.Context, source location.Location, name string, newO
 	isListed := true
 	for attempt := 0; ; attempt++ {
 		err := source.ReadObject(ctx, name, newOutput())
-		if !errors.Is(err, fs.ErrNotExist) || !isListed {
+		isNotFound := errors.Is(err, fs.ErrNotExist)
+		if err == nil || errors.Is(err, ErrDamaged) || isNotFound && !isListed {
 			return err
+		} else if !isNotFound {
+			return failedReadError{err}
 		}
 		if attempt == maxReadAttemptCount-1 {
-			return fmt.Errorf("%s lists %s, but answered %d reads with \"not found\"", source, name, maxReadAttemptCount)
+			return fmt.Errorf("%w: %s lists %s, but answered %d reads with \"not found\"", errUnreadable, source, name, maxReadAttemptCount)
 		}
 		objects, err := source.ListObjects(ctx, path.Dir(name))
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -37,8 +38,14 @@ func (r *Run) findNewest(ctx context.Context, directory string, onNotice func(st
 	}
 	slices.Reverse(entries)
 	err = VisitManifests(ctx, r.target, entries, func(visited Entry, manifest *Manifest, err error) error {
+		err = repeatFailedRead(ctx, r.target, visited.Name, err, func() (err error) {
+			manifest, err = ReadManifest(ctx, r.target, visited)
+			return err
+		})
 		switch {
-		case errors.Is(err, ErrDamaged):
+		case errors.Is(err, fs.ErrNotExist):
+			return nil
+		case IsUnusable(err):
 			onNotice(fmt.Sprintf("ignoring %v", err))
 			return nil
 		case err == nil && manifest.ClusterId == r.header.ClusterId && manifest.Id != r.header.Id:
@@ -95,7 +102,7 @@ func (r *Run) orderAfterEarlierRuns(ctx context.Context) error {
 }
 
 // Begin saves the run's first checkpoint, and returns what it can continue. With isFull that includes no file of a finished
-// backup. onNotice gets a sentence for each damaged manifest or range, which is left out.
+// backup. onNotice gets a sentence for each damaged or unreadable manifest or range, which is left out.
 func (r *Run) Begin(ctx context.Context, isFull bool, onNotice func(string)) (*Base, error) {
 	if err := r.orderAfterEarlierRuns(ctx); err != nil {
 		return nil, err
@@ -125,7 +132,7 @@ func (r *Run) Begin(ctx context.Context, isFull bool, onNotice func(string)) (*B
 				return true
 			}
 			failure := sizes.checkFiles(ctx, r.target, r.header.Partition, backedUp)
-			if errors.Is(failure, ErrDamaged) {
+			if IsUnusable(failure) {
 				onNotice(fmt.Sprintf("copying partition %q in full from key %.64q: %v", r.header.Partition, backedUp.Bounds.Start, failure))
 			} else {
 				err = failure
@@ -136,7 +143,7 @@ func (r *Run) Begin(ctx context.Context, isFull bool, onNotice func(string)) (*B
 	}
 }
 
-// CheckRange reads the files that backedUp has from earlier runs, and returns an ErrDamaged unless they are intact. That takes
+// CheckRange reads the files that backedUp has from earlier runs, and fails unless they are intact; see IsUnusable. That takes
 // long, so the run must save checkpoints meanwhile. Finish makes the same check, and reads no file twice.
 func (r *Run) CheckRange(ctx context.Context, backedUp *clusterpb.BackupRange) error {
 	return r.checker.checkRanges(ctx, backedUp)

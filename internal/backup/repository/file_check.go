@@ -75,6 +75,14 @@ func readCheckedFile(ctx context.Context, source location.Location, partition st
 	return err
 }
 
+// checkStoredFile is readCheckedFile without the content. It tells an unreadable file from a failure of the location.
+func checkStoredFile(ctx context.Context, source location.Location, partition string, file *clusterpb.BackupFile) error {
+	read := func() error {
+		return readCheckedFile(ctx, source, partition, file, func() fileSink { return &checksumSink{} })
+	}
+	return repeatFailedRead(ctx, source, formatFileName(partition, file), read(), read)
+}
+
 // readFileIntoBuffer is readCheckedFile into a buffer, which the caller must release. That is nil after an error.
 func readFileIntoBuffer(ctx context.Context, source location.Location, partition string, file *clusterpb.BackupFile) (content *move.Buffer, _ error) {
 	if err := readCheckedFile(ctx, source, partition, file, func() fileSink {
@@ -116,7 +124,7 @@ func (s fileSizes) checkFiles(ctx context.Context, source location.Location, par
 		if uint64(s[formatFileName(partition, file)]) == file.File.Size {
 			continue
 		}
-		if err := readCheckedFile(ctx, source, partition, file, func() fileSink { return &checksumSink{} }); err != nil {
+		if err := checkStoredFile(ctx, source, partition, file); err != nil {
 			return err
 		}
 	}
@@ -127,7 +135,7 @@ func (s fileSizes) checkFiles(ctx context.Context, source location.Location, par
 type fileChecker struct {
 	source    location.Location
 	partition string
-	// results has nil or an ErrDamaged for the name of each file that has been read or written.
+	// results has nil or an error that IsUnusable accepts for the name of each file that has been read or written.
 	results sync.Map
 }
 
@@ -153,8 +161,8 @@ func (c *fileChecker) checkFile(ctx context.Context, file *clusterpb.BackupFile)
 		damage, _ := result.(error)
 		return damage
 	}
-	err := readCheckedFile(ctx, c.source, c.partition, file, func() fileSink { return &checksumSink{} })
-	if err == nil || errors.Is(err, ErrDamaged) {
+	err := checkStoredFile(ctx, c.source, c.partition, file)
+	if err == nil || IsUnusable(err) {
 		c.results.Store(name, err)
 	}
 	return err

@@ -96,8 +96,12 @@ type pruner struct {
 	partition string
 	options   PruneOptions
 	result    PruneResult
-	// locationTime is zero until getAge has read the location's clock.
-	locationTime time.Time
+	// locationTime is zero until getAge has read the location's clock. That needs a write, which a full location refuses
+	// with clockError. newestManifestTime, the latest modification of a manifest or checkpoint, is an earlier reading of it.
+	locationTime, newestManifestTime time.Time
+	clockError                       error
+	// hasUnconfirmedExpiry is true if clockError has kept an object that has expired by the local clock.
+	hasUnconfirmedExpiry bool
 	// protected has the files of each kept manifest and checkpoint, and the run directory of each checkpoint. released has
 	// the files of each expired backup, and the run directory of each finished one. protected takes precedence.
 	protected, released map[string]bool
@@ -108,7 +112,8 @@ type pruner struct {
 }
 
 // Prune deletes the old backups of partition, and then the files that nothing needs. It deletes nothing while it cannot
-// read a manifest. If a kept backup is damaged, it returns both a result and an ErrDamaged.
+// read a manifest. It returns both a result and an error if a kept backup is damaged or has an unreadable file, or if it
+// has kept something only because it could not read the location's clock.
 func Prune(ctx context.Context, target location.Location, partition string, options PruneOptions) (*PruneResult, error) {
 	p := &pruner{
 		target: target, partition: partition, options: options,
@@ -135,6 +140,10 @@ func Prune(ctx context.Context, target location.Location, partition string, opti
 	}
 	if err == nil {
 		err = p.deleteFiles(ctx, files)
+	}
+	if p.hasUnconfirmedExpiry {
+		err = errors.Join(err, fmt.Errorf("some old objects of partition %q remain, because reading the location's clock needs a write; "+
+			"repeat the command, and omit --keep-within if the location stays full: %w", partition, p.clockError))
 	}
 	return &p.result, errors.Join(err, p.damage)
 }
@@ -168,6 +177,11 @@ func (p *pruner) selectExpired(ctx context.Context) (expired []Entry, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, entry := range entries {
+		if entry.ModifiedAt.After(p.newestManifestTime) {
+			p.newestManifestTime = entry.ModifiedAt
+		}
+	}
 	slices.Reverse(entries)
 	keptCount, checker := max(p.options.KeptCount, 1), &fileChecker{source: p.target, partition: p.partition}
 	hasSurplus := len(entries) > keptCount && entries[keptCount].isFinished()
@@ -179,11 +193,11 @@ func (p *pruner) selectExpired(ctx context.Context) (expired []Entry, _ error) {
 			isExpired, err = p.isCheckpointExpired(ctx, entry, manifest, entry.ID <= newestIDs[clusterID], err)
 		case err != nil:
 		case intactCounts[clusterID] >= keptCount:
-			isExpired, err = p.isBackupExpired(ctx, entry, manifest)
+			isExpired = p.options.KeptAge == 0 || p.hasReachedAge(ctx, entry, manifest, p.options.KeptAge)
 		case hasSurplus:
 			if err = classifyDamage(ctx, p.target, manifest, checker.checkRanges(ctx, manifest.Ranges...)); err == nil {
 				intactCounts[clusterID]++
-			} else if errors.Is(err, ErrDamaged) {
+			} else if IsUnusable(err) {
 				p.damage, err = errors.Join(p.damage,
 					fmt.Errorf("backup %s of partition %q does not count towards --keep: %w", entry.ID, p.partition, err)), nil
 			} else if errors.Is(err, ErrPruned) {
@@ -214,11 +228,18 @@ func (p *pruner) releaseBackup(entry Entry, manifest *Manifest) {
 	p.result.Deleted = append(p.result.Deleted, manifest)
 }
 
-// getManifestAge returns the lower of the age of entry by the location's clock, and that of its run by the clocks of the
-// processes. One wrong clock therefore expires nothing. manifest is nil if it is unreadable.
-func (p *pruner) getManifestAge(ctx context.Context, entry Entry, manifest *Manifest) (time.Duration, error) {
-	age, err := p.getAge(ctx, entry.Object)
-	return min(age, time.Since(time.UnixMilli(manifest.GetStartedUnixMs()))), err
+// hasReachedAge reports whether entry is minAge old by the location's clock, and its run by the clocks of the processes. One
+// wrong clock therefore expires nothing. manifest is nil if it is unreadable.
+func (p *pruner) hasReachedAge(ctx context.Context, entry Entry, manifest *Manifest, minAge time.Duration) bool {
+	if time.Since(time.UnixMilli(manifest.GetStartedUnixMs())) < minAge {
+		return false
+	}
+	if age, isKnown := p.getAge(ctx, entry.Object); isKnown {
+		return age >= minAge
+	}
+	isConfirmed := p.newestManifestTime.Sub(entry.ModifiedAt) >= minAge
+	p.hasUnconfirmedExpiry = p.hasUnconfirmedExpiry || !isConfirmed
+	return isConfirmed
 }
 
 // isCheckpointExpired returns readError unless the checkpoint is too old to be resumed. An expired checkpoint releases no
@@ -227,19 +248,13 @@ func (p *pruner) isCheckpointExpired(ctx context.Context, entry Entry, manifest 
 	if readError != nil && !errors.Is(readError, ErrDamaged) {
 		return false, readError
 	}
-	age, err := p.getManifestAge(ctx, entry, manifest)
-	if err != nil || age > resumableLifetime {
-		return err == nil, err
+	if hasLaterBackup && readError == nil {
+		return p.hasReachedAge(ctx, entry, manifest, checkpointLifetime), nil
 	}
-	return hasLaterBackup && age > checkpointLifetime, readError
-}
-
-func (p *pruner) isBackupExpired(ctx context.Context, entry Entry, manifest *Manifest) (bool, error) {
-	if p.options.KeptAge == 0 {
+	if p.hasReachedAge(ctx, entry, manifest, resumableLifetime) {
 		return true, nil
 	}
-	age, err := p.getManifestAge(ctx, entry, manifest)
-	return age >= p.options.KeptAge, err
+	return false, readError
 }
 
 // protectEntries protects the files of entries, except for those of ignored.

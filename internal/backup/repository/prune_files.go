@@ -34,28 +34,36 @@ func (p *pruner) putOrphanList(ctx context.Context, fileNames []string) (string,
 	return name, p.target.PutObject(ctx, name, strings.NewReader(content), int64(len(content)))
 }
 
-// getAge returns the time since object was written, by the location's clock. The first call reads that clock from the
-// modification time of an empty orphan list. A dry run writes nothing, and estimates with the local clock.
-func (p *pruner) getAge(ctx context.Context, object location.Object) (time.Duration, error) {
+// readLocationTime reads the location's clock from the modification time of an empty orphan list.
+func (p *pruner) readLocationTime(ctx context.Context) (time.Time, error) {
+	name, err := p.putOrphanList(ctx, nil)
+	if err != nil {
+		return time.Time{}, err
+	}
+	objects, err := p.target.ListObjects(ctx, path.Dir(name))
+	if err = errors.Join(err, p.target.DeleteObject(ctx, name)); err != nil {
+		return time.Time{}, err
+	}
+	index := slices.IndexFunc(objects, func(listed location.Object) bool { return listed.Name == name })
+	if index < 0 {
+		return time.Time{}, fmt.Errorf("the listing of %s is incomplete: it lacks the new object %s", p.target, name)
+	}
+	return objects[index].ModifiedAt, nil
+}
+
+// getAge returns the time since object was written, by the location's clock, which the first call reads. It returns 0 and
+// false if that has failed. A dry run writes nothing, and estimates with the local clock.
+func (p *pruner) getAge(ctx context.Context, object location.Object) (_ time.Duration, isKnown bool) {
 	if p.options.IsDryRun {
-		return time.Since(object.ModifiedAt), nil
+		return time.Since(object.ModifiedAt), true
 	}
-	if p.locationTime.IsZero() {
-		name, err := p.putOrphanList(ctx, nil)
-		if err != nil {
-			return 0, err
-		}
-		objects, err := p.target.ListObjects(ctx, path.Dir(name))
-		if err = errors.Join(err, p.target.DeleteObject(ctx, name)); err != nil {
-			return 0, err
-		}
-		index := slices.IndexFunc(objects, func(listed location.Object) bool { return listed.Name == name })
-		if index < 0 {
-			return 0, fmt.Errorf("the listing of %s is incomplete: it lacks the new object %s", p.target, name)
-		}
-		p.locationTime = objects[index].ModifiedAt
+	if p.locationTime.IsZero() && p.clockError == nil {
+		p.locationTime, p.clockError = p.readLocationTime(ctx)
 	}
-	return p.locationTime.Sub(object.ModifiedAt), nil
+	if p.clockError != nil {
+		return 0, false
+	}
+	return p.locationTime.Sub(object.ModifiedAt), true
 }
 
 // deleteFiles deletes those of files that are unreferenced, and either released or in an expired orphan list. It records the
@@ -113,9 +121,9 @@ func (p *pruner) readOrphanLists(ctx context.Context) (isExpired map[string]bool
 		} else if err != nil {
 			return nil, nil, err
 		}
-		age, err := p.getAge(ctx, list)
-		if err != nil {
-			return nil, nil, err
+		age, isKnown := p.getAge(ctx, list)
+		if !isKnown && time.Since(list.ModifiedAt) > orphanLifetime {
+			p.hasUnconfirmedExpiry = true
 		}
 		fileNames := strings.Split(content.String(), "\n")[1:]
 		isRefuted := slices.ContainsFunc(fileNames, p.isProtected)

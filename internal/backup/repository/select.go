@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"path"
+	"slices"
 
 	"github.com/porchester-graph/bulkmover/internal/backup/location"
 )
@@ -15,6 +18,11 @@ type Selection struct {
 	Partition string
 	ID        string
 	Version   *uint64
+}
+
+// matchesVersion is true for a nil manifest, which could not be read.
+func (s Selection) matchesVersion(manifest *Manifest) bool {
+	return manifest == nil || s.Version == nil || GetSummary(manifest).Version == *s.Version
 }
 
 // VisitBackups is VisitManifests for the finished backups that match selection, those of each partition oldest first. A
@@ -36,7 +44,7 @@ func VisitBackups(ctx context.Context, source location.Location, selection Selec
 			manifest, err := ReadManifest(ctx, source, entry)
 			if errors.Is(err, fs.ErrNotExist) {
 				err = ErrPruned
-			} else if err != nil || selection.Version == nil || GetSummary(manifest).Version == *selection.Version {
+			} else if selection.matchesVersion(manifest) {
 				err = visit(entry, manifest, err)
 			}
 			if errors.Is(err, ErrPruned) {
@@ -47,6 +55,25 @@ func VisitBackups(ctx context.Context, source location.Location, selection Selec
 		}
 	}
 	return nil
+}
+
+// visitUnlistedBackups reads by name the manifest of each run after newest that has written a file, oldest first. That finds
+// those which every listing has omitted.
+func visitUnlistedBackups(ctx context.Context, source location.Location, newest *Manifest, visit func(Entry, *Manifest, error) error) error {
+	sizes, err := listFileSizes(ctx, source, newest.Partition)
+	if err != nil {
+		return err
+	}
+	entries := map[string]Entry{}
+	for name := range sizes {
+		if id := path.Base(path.Dir(name)); id > newest.Id && idPattern.MatchString(id) {
+			entries[id] = Entry{
+				Object: location.Object{Name: formatManifestName(finishedDirectory, newest.Partition, id)},
+				ID:     id, PartitionKey: formatPartitionKey(newest.Partition),
+			}
+		}
+	}
+	return VisitManifests(ctx, source, slices.SortedFunc(maps.Values(entries), compareEntries), visit)
 }
 
 // NewNotFoundError returns the error for a selection that no backup in source matches.
@@ -70,7 +97,7 @@ func (s Selection) NewNotFoundError(source location.Location) error {
 func FindBackup(ctx context.Context, source location.Location, selection Selection) (newest *Manifest, _ error) {
 	var unreadable error
 	var partitionKey string
-	err := VisitBackups(ctx, source, selection, func(entry Entry, manifest *Manifest, err error) error {
+	visit := func(entry Entry, manifest *Manifest, err error) error {
 		switch partitionKey = cmp.Or(partitionKey, entry.PartitionKey); {
 		case partitionKey != entry.PartitionKey:
 			return fmt.Errorf("%s has backups of several partitions; select one with --partition", source)
@@ -83,7 +110,16 @@ func FindBackup(ctx context.Context, source location.Location, selection Selecti
 			newest, unreadable = manifest, nil
 		}
 		return nil
-	})
+	}
+	err := VisitBackups(ctx, source, selection, visit)
+	if err == nil && newest != nil && selection.ID == "" {
+		err = visitUnlistedBackups(ctx, source, newest, func(entry Entry, manifest *Manifest, err error) error {
+			if !selection.matchesVersion(manifest) {
+				return nil
+			}
+			return visit(entry, manifest, err)
+		})
+	}
 	switch {
 	case err != nil:
 		return nil, err

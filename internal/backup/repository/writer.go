@@ -28,6 +28,8 @@ type Run struct {
 	// hasCheckpoint is true once the run has stored one. savedAt is when it last began to.
 	hasCheckpoint bool
 	savedAt       time.Time
+	// wasIdle is true if minIdleDuration can have passed between two of its checkpoints.
+	wasIdle bool
 	// fullStart is nil unless the run is a full backup that has resumed a checkpoint.
 	fullStart *fullBackupStart
 }
@@ -105,7 +107,8 @@ func (r *Run) SaveCheckpoint(ctx context.Context, ranges []*clusterpb.BackupRang
 // previous one expired.
 func (r *Run) renewProtection(startedAt time.Time) error {
 	// The wall clock also advances while the machine is suspended.
-	if age := time.Since(r.savedAt.Round(0)); r.hasCheckpoint && age > checkpointLifetime/2 {
+	age := time.Since(r.savedAt.Round(0))
+	if r.wasIdle = r.wasIdle || r.hasCheckpoint && age >= minIdleDuration; r.hasCheckpoint && age > checkpointLifetime/2 {
 		return fmt.Errorf("the backup was suspended for %s; repeat it to resume", age.Round(time.Second))
 	}
 	r.hasCheckpoint, r.savedAt = true, startedAt
@@ -125,6 +128,9 @@ func (r *Run) Finish(ctx context.Context, atomicPrefix *messagepb.AtomicPrefix, 
 	sizes, err := listFileSizes(ctx, r.target, r.header.Partition)
 	if err == nil {
 		err = errors.Join(sizes.checkFiles(ctx, r.target, r.header.Partition, ranges...), r.renewProtection(r.savedAt))
+	}
+	if err == nil {
+		err = r.checkNotSuperseded(ctx)
 	}
 	if err != nil {
 		return nil, err
