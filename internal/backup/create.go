@@ -184,7 +184,7 @@ func (c *creation) listRanges(ctx context.Context) ([]*bulkmoverpb.Partition, er
 	if err != nil {
 		return nil, err
 	}
-	if whole := messagepb.GetPartitionName(c.partition); whole != c.partition {
+	if whole := messagepb.ResolvePartitionName(c.partition, described.Bounds); whole != c.partition {
 		return nil, bulkmoverpb.NewInvalid("%q is one range of partition %q; a backup needs the partition's name", c.partition, whole)
 	}
 	if c.creationID != 0 && described.CreationId != c.creationID {
