@@ -10,8 +10,13 @@ import (
 // NewRepeatedDeclaration returns the command that gives the atomic prefix of entry to its store, unless that has a later one.
 // The group has owned the store since the operation with owningID. It returns nil if there is nothing to repeat.
 func (r *Records) NewRepeatedDeclaration(entry *clusterpb.DirectoryEntry, owningID uint64) *clusterpb.Command {
-	// The records have that operation, so they also have every declaration before it.
-	id := max(entry.GetAtomicPrefixId(), owningID+1)
+	// Records that were never restored have every declaration before that operation. Others can have started a move that has
+	// carried a declaration which they lack, so only the partition's creation is known to precede theirs.
+	precedingID := owningID
+	if r.Groups.GetUnprovenStartID() != 0 {
+		precedingID = GetCreationID(entry)
+	}
+	id := max(entry.GetAtomicPrefixId(), precedingID+1)
 	if entry.GetAtomicPrefix() == nil || id > r.LastID {
 		return nil
 	}
