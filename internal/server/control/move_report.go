@@ -13,10 +13,10 @@ import (
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
 
-// fetchReport performs a read of kind for the round's move. It returns a nil report with each error.
-func (r *reconciliation) fetchReport(ctx context.Context, kind ownership.ReadKind) (*ownership.Report, error) {
-	name := r.record.Move.Partition
-	switch kind {
+// fetchReport performs read for the round's move. It returns a nil report with each error.
+func (r *reconciliation) fetchReport(ctx context.Context, read ownership.Read) (*ownership.Report, error) {
+	name := cmp.Or(read.Name, r.record.Move.Partition)
+	switch read.Kind {
 	case ownership.ReadOutgoingMove:
 		return r.pollMove(ctx, r.tracker, r.record)
 	case ownership.ReadSource:
@@ -68,7 +68,7 @@ func (s *session) fetchCurrentReport(ctx context.Context, target *group, name st
 	if err != nil || leader.CatalogIndex < poll.status.CommittedIndex {
 		return nil, cmp.Or(err, staleError)
 	}
-	report := &ownership.Report{Partition: leader.Partition, LastIndex: leader.Store.GetLastIndex()}
+	report := &ownership.Report{Partition: leader.Partition, LastIndex: leader.Store.GetLastIndex(), OriginMoveID: leader.Store.GetOriginMove().GetId()}
 	if leader.Partition.GetState() == catalog.Incoming {
 		report.CopiedIndex = s.fetchCopiedIndex(ctx, target, leader, name)
 	}

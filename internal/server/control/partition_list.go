@@ -201,13 +201,14 @@ func (s *session) getSettledEntry(name string) *clusterpb.DirectoryEntry {
 	return entry
 }
 
-// describeCopies returns a clause for each copy of partition name that an ended move has left, which a drop deletes.
+// describeCopies returns a clause for each copy of keys of the range with name that an ended move has left, which a drop deletes.
 func (s *session) describeCopies(name string) (clauses string) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, id := range slices.Sorted(maps.Keys(s.trackers)) {
 		record := s.moves[id]
-		if record.Move.Partition != name || !ownership.HasEnded(record) {
+		hasName := func(entry *clusterpb.DirectoryEntry) bool { return entry.Name == name }
+		if !ownership.HasEnded(record) || record.Move.Partition != name && !slices.ContainsFunc(s.getRecordsView().ListMovedRanges(record.Move), hasName) {
 			continue
 		}
 		holderID := record.Move.SourceGroup

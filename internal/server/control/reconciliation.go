@@ -96,7 +96,7 @@ func (r *reconciliation) runRound(ctx context.Context) (findings ownership.Findi
 		case actions.Rebuilt != nil:
 			return findings, r.completeRebuild()
 		case actions.Read != nil:
-			report, readError := r.fetchReport(ctx, actions.Read.Kind)
+			report, readError := r.fetchReport(ctx, *actions.Read)
 			r.round.RecordReport(*actions.Read, report)
 			err = errors.Join(err, readError)
 		case len(actions.SurveyedGroupIDs) > 0:

@@ -64,14 +64,3 @@ func (d *decision) releaseForgottenCopy(outgoing *clusterpb.OutgoingMove) {
 	}
 	_ = d.proposeAll(newProposal(move.SourceGroup, "release", "", NewReleaseCommand(move.Id))) // The next round repeats it.
 }
-
-// compareKeptCopy sets Findings.IsKeptCopyNewer, unless a destination that was restored does not answer.
-func (d *decision) compareKeptCopy() {
-	if !d.hasDestinationRecovered() {
-		d.findings.IsKeptCopyNewer = new(false)
-	} else if d.Groups.GetGroup(d.move.Move.DestinationGroup).IsAnswering {
-		if destination := d.readReport(ReadDestination); destination != nil {
-			d.findings.IsKeptCopyNewer = new(catalog.IsOwnedSinceBefore(destination.Partition, d.move.Move.Id))
-		}
-	}
-}

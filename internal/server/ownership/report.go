@@ -25,6 +25,8 @@ const (
 // Read identifies a read within its round.
 type Read struct {
 	Kind ReadKind
+	// Name is the range that a ReadDestination asks about, or "" for the move's.
+	Name string
 	// proposalCount distinguishes a read from the same one before a proposal.
 	proposalCount int
 }
@@ -38,6 +40,8 @@ type Report struct {
 	Partition *clusterpb.PartitionRecord
 	// DerivedStoreCount, in a ReadDestinationReplica, is the number of stores that splits have made of the move's records.
 	DerivedStoreCount uint64
+	// OriginMoveID is the move that had brought the records of the partition's store, if that was split off here since.
+	OriginMoveID uint64
 	// LastIndex is that of the partition's store.
 	LastIndex uint64
 	// CopiedIndex is the highest index of the source that a current replica of an incoming store has; nil if none has answered.
@@ -48,8 +52,10 @@ type Report struct {
 func (r *Round) RecordReport(read Read, report *Report) { r.reports[read] = report }
 
 // readReport returns nil if the read is not answered.
-func (d *decision) readReport(kind ReadKind) *Report {
-	read := Read{kind, d.proposalCount}
+func (d *decision) readReport(kind ReadKind) *Report { return d.readNamedReport(kind, "") }
+
+func (d *decision) readNamedReport(kind ReadKind, name string) *Report {
+	read := Read{kind, name, d.proposalCount}
 	report, isKnown := d.reports[read]
 	if !isKnown {
 		d.requestOnce(Actions{Read: &read})

@@ -156,7 +156,7 @@ func (s *simulation) stepRound(round *simulatedRound) bool {
 	}
 	switch requests := &round.requests; {
 	case requests.Read != nil:
-		round.RecordReport(*requests.Read, s.fetchReport(requests.Read.Kind, round.move.Move))
+		round.RecordReport(*requests.Read, s.fetchReport(*requests.Read, round.move.Move))
 		requests.Read = nil
 	case len(requests.Proposals) > 0:
 		proposal := requests.Proposals[0]
@@ -175,8 +175,8 @@ func (s *simulation) stepRound(round *simulatedRound) bool {
 	return true
 }
 
-func (s *simulation) fetchReport(kind ReadKind, move *messagepb.Move) *Report {
-	g := s.groups[move.DestinationGroup]
+func (s *simulation) fetchReport(read Read, move *messagepb.Move) *Report {
+	kind, g := read.Kind, s.groups[move.DestinationGroup]
 	switch kind {
 	case ReadOutgoingMove, ReadSource:
 		g = s.groups[move.SourceGroup]
@@ -191,9 +191,10 @@ func (s *simulation) fetchReport(kind ReadKind, move *messagepb.Move) *Report {
 		return nil
 	}
 	if kind != ReadOutgoingMove {
-		record := g.catalog.GetPartition(move.Partition)
+		record := g.catalog.GetPartition(cmp.Or(read.Name, move.Partition))
 		return &Report{
-			Partition: record, LastIndex: g.catalog.GetStore(record.GetStoreId()).GetLastIndex(),
+			OriginMoveID: g.catalog.GetStore(record.GetStoreId()).GetOriginMove().GetId(),
+			Partition:    record, LastIndex: g.catalog.GetStore(record.GetStoreId()).GetLastIndex(),
 			CopiedIndex: new(g.stores[record.GetStoreId()].copiedIndex),
 		}
 	}
