@@ -54,7 +54,7 @@ recorded entry, so no lag can cause a false result.
 | Fence every member of such a group | A member that only lagged would be fenced, and the return of the current disk would not end the outage. |
 | **The leader and its peers repeat their admission** | Chosen. Admission already decides all of these cases. The members also store their recorded states first, in case they cannot call the control group. |
 
-This shortens the fault to about one poll, and does not end it. A group that writes past the recorded index before that poll, in the same term, is not detected.
+This shortens the fault to about one poll, and does not end it. A group that writes past the recorded index before that poll needs [another check](bug-revert-hidden-by-writes.md).
 
 ## Tests
 

@@ -187,8 +187,12 @@ type GroupProgress struct {
 	TokenSpenderStartId uint64 `protobuf:"varint,421,opt,name=token_spender_start_id,json=tokenSpenderStartId,proto3" json:"token_spender_start_id,omitempty"`
 	// Only in the answer to GetGroupProgress: the request's registry_digest, if the next request may omit those data groups.
 	KnownRegistryDigest uint64 `protobuf:"fixed64,250,opt,name=known_registry_digest,json=knownRegistryDigest,proto3" json:"known_registry_digest,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only in a poll: the replica that last answered the caller as the leader of this history, and the synced term and index
+	// that it reported for itself. The fourth release ignores both.
+	AnsweringReplicaId uint64             `protobuf:"varint,700,opt,name=answering_replica_id,json=answeringReplicaId,proto3" json:"answering_replica_id,omitempty"`
+	AnsweredState      *AcknowledgedState `protobuf:"bytes,701,opt,name=answered_state,json=answeredState,proto3" json:"answered_state,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupProgress) Reset() {
@@ -317,6 +321,20 @@ func (x *GroupProgress) GetKnownRegistryDigest() uint64 {
 		return x.KnownRegistryDigest
 	}
 	return 0
+}
+
+func (x *GroupProgress) GetAnsweringReplicaId() uint64 {
+	if x != nil {
+		return x.AnsweringReplicaId
+	}
+	return 0
+}
+
+func (x *GroupProgress) GetAnsweredState() *AcknowledgedState {
+	if x != nil {
+		return x.AnsweredState
+	}
+	return nil
 }
 
 type GetGroupProgressRequest struct {
@@ -561,7 +579,7 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12#\n" +
-	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\x92\x06\n" +
+	"\rmembers_index\x18\x04 \x01(\x04R\fmembersIndex\"\x96\a\n" +
 	"\rGroupProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x127\n" +
@@ -576,7 +594,9 @@ const file_clusterpb_group_progress_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0etoken_start_id\x18\xa4\x03 \x01(\x04R\ftokenStartId\x124\n" +
 	"\x16token_spender_start_id\x18\xa5\x03 \x01(\x04R\x13tokenSpenderStartId\x123\n" +
-	"\x15known_registry_digest\x18\xfa\x01 \x01(\x06R\x13knownRegistryDigest\x1an\n" +
+	"\x15known_registry_digest\x18\xfa\x01 \x01(\x06R\x13knownRegistryDigest\x121\n" +
+	"\x14answering_replica_id\x18\xbc\x05 \x01(\x04R\x12answeringReplicaId\x12O\n" +
+	"\x0eanswered_state\x18\xbd\x05 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\ransweredState\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe1\b\n" +
@@ -640,17 +660,18 @@ var file_clusterpb_group_progress_proto_goTypes = []any{
 var file_clusterpb_group_progress_proto_depIdxs = []int32{
 	4, // 0: bulkmover.cluster.v1.GroupProgress.acknowledged_states:type_name -> bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry
 	6, // 1: bulkmover.cluster.v1.GroupProgress.voters:type_name -> bulkmover.v1.NodeAddress
-	7, // 2: bulkmover.cluster.v1.GetGroupProgressRequest.log_end:type_name -> bulkmover.cluster.v1.LogPosition
-	8, // 3: bulkmover.cluster.v1.GetGroupProgressRequest.registry:type_name -> bulkmover.v1.GroupRegistry
-	5, // 4: bulkmover.cluster.v1.GetGroupProgressRequest.witnessed_indexes:type_name -> bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntry
-	9, // 5: bulkmover.cluster.v1.GetGroupProgressRequest.latest_origin:type_name -> bulkmover.v1.OperationOrigin
-	6, // 6: bulkmover.cluster.v1.GetGroupProgressRequest.members:type_name -> bulkmover.v1.NodeAddress
-	0, // 7: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0, // 2: bulkmover.cluster.v1.GroupProgress.answered_state:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	7, // 3: bulkmover.cluster.v1.GetGroupProgressRequest.log_end:type_name -> bulkmover.cluster.v1.LogPosition
+	8, // 4: bulkmover.cluster.v1.GetGroupProgressRequest.registry:type_name -> bulkmover.v1.GroupRegistry
+	5, // 5: bulkmover.cluster.v1.GetGroupProgressRequest.witnessed_indexes:type_name -> bulkmover.cluster.v1.GetGroupProgressRequest.WitnessedIndexesEntry
+	9, // 6: bulkmover.cluster.v1.GetGroupProgressRequest.latest_origin:type_name -> bulkmover.v1.OperationOrigin
+	6, // 7: bulkmover.cluster.v1.GetGroupProgressRequest.members:type_name -> bulkmover.v1.NodeAddress
+	0, // 8: bulkmover.cluster.v1.GroupProgress.AcknowledgedStatesEntry.value:type_name -> bulkmover.cluster.v1.AcknowledgedState
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_group_progress_proto_init() }

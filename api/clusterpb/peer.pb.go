@@ -229,6 +229,9 @@ type ReplicaStatus struct {
 	IsLogCopied bool `protobuf:"varint,80,opt,name=is_log_copied,json=isLogCopied,proto3" json:"is_log_copied,omitempty"`
 	// Whether the sender led with a log that contradicts the control group's record. A running receiver repeats its admission.
 	HasDetectedRollback bool `protobuf:"varint,81,opt,name=has_detected_rollback,json=hasDetectedRollback,proto3" json:"has_detected_rollback,omitempty"`
+	// With has_detected_rollback, if the sender has forgotten one of its answers to a poll: the index of the last answer that it
+	// remembers. The entries after it can differ from those that the control group has recorded.
+	RollbackIndex *uint64 `protobuf:"varint,700,opt,name=rollback_index,json=rollbackIndex,proto3,oneof" json:"rollback_index,omitempty"`
 	// The ID of the sender's start, once that start needs the receiver to spend the sender's ShutdownToken.
 	SpenderStartId uint64 `protobuf:"varint,420,opt,name=spender_start_id,json=spenderStartId,proto3" json:"spender_start_id,omitempty"`
 	// Only in the last request of a replica that is shutting down: the token that the receiver is to hold.
@@ -478,6 +481,13 @@ func (x *ReplicaStatus) GetHasDetectedRollback() bool {
 		return x.HasDetectedRollback
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetRollbackIndex() uint64 {
+	if x != nil && x.RollbackIndex != nil {
+		return *x.RollbackIndex
+	}
+	return 0
 }
 
 func (x *ReplicaStatus) GetSpenderStartId() uint64 {
@@ -3009,7 +3019,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x14clusterpb/peer.proto\x12\x14bulkmover.cluster.v1\x1a\x17bulkmoverpb/admin.proto\x1a\x14bulkmoverpb/kv.proto\x1a\x17clusterpb/catalog.proto\x1a\x1eclusterpb/follower_reads.proto\x1a\x1aclusterpb/leadership.proto\x1a\x15clusterpb/split.proto\x1a\x15clusterpb/store.proto\x1a\x1eclusterpb/group_progress.proto\x1a\x1eclusterpb/shutdown_token.proto\"'\n" +
 	"\tRaftBatch\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xff\x0e\n" +
+	"\bmessages\x18\x01 \x03(\fR\bmessages\"\xbf\x0f\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1d\n" +
@@ -3044,7 +3054,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\vflush_index\x18\x1e \x01(\x04R\n" +
 	"flushIndex\x12\"\n" +
 	"\ris_log_copied\x18P \x01(\bR\visLogCopied\x122\n" +
-	"\x15has_detected_rollback\x18Q \x01(\bR\x13hasDetectedRollback\x12)\n" +
+	"\x15has_detected_rollback\x18Q \x01(\bR\x13hasDetectedRollback\x12+\n" +
+	"\x0erollback_index\x18\xbc\x05 \x01(\x04H\x00R\rrollbackIndex\x88\x01\x01\x12)\n" +
 	"\x10spender_start_id\x18\xa4\x03 \x01(\x04R\x0espenderStartId\x12I\n" +
 	"\roffered_token\x18\xa5\x03 \x01(\v2#.bulkmover.cluster.v1.ShutdownTokenR\fofferedToken\x12?\n" +
 	"\n" +
@@ -3055,7 +3066,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x0ecluster_permit\x18\x80\x05 \x01(\x0e2#.bulkmover.cluster.v1.ClusterPermitR\rclusterPermit\x1an\n" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
-	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01\"\xe0\x02\n" +
+	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01B\x11\n" +
+	"\x0f_rollback_index\"\xe0\x02\n" +
 	"\fPacingReport\x121\n" +
 	"\x15used_bytes_per_second\x18\x01 \x01(\x01R\x12usedBytesPerSecond\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x123\n" +
@@ -3439,6 +3451,7 @@ func file_clusterpb_peer_proto_init() {
 	file_clusterpb_store_proto_init()
 	file_clusterpb_group_progress_proto_init()
 	file_clusterpb_shutdown_token_proto_init()
+	file_clusterpb_peer_proto_msgTypes[1].OneofWrappers = []any{}
 	file_clusterpb_peer_proto_msgTypes[21].OneofWrappers = []any{
 		(*ExportRequest_Range)(nil),
 		(*ExportRequest_Changes_)(nil),

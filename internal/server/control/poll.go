@@ -38,6 +38,8 @@ type group struct {
 	// recorder and rebuildID are the session's.
 	recorder  *logprogress.Recorder
 	rebuildID uint64
+	// latestAnswer is the latest one that the recorder has taken from a poll, or nil.
+	latestAnswer atomic.Pointer[logprogress.Answer]
 	// wakeup requests an early poll.
 	wakeup chan struct{}
 	// record is guarded by session.mutex. That of the control group is not stored.
@@ -226,6 +228,7 @@ func (s *session) pollGroup(target *group) (*bulkmoverpb.GroupStatus, error) {
 	}
 	clear(status.Inventory.GetOwnedPartitions())
 	s.recorder.RecordStatus(status)
+	target.latestAnswer.Store(logprogress.NewAnswer(status))
 	if isFenced, err := s.applyDirectoryOwnership(target, status); err != nil {
 		return status, err
 	} else if isFenced {
@@ -261,7 +264,7 @@ func checkIncarnation(
 func (g *group) fetchStatus(
 	ctx context.Context, request *clusterpb.GetGroupStatusRequest,
 ) (*bulkmoverpb.GroupStatus, error) {
-	request.Progress, request.ControlRebuildId = g.recorder.GetProgress(g.id), g.rebuildID
+	request.Progress, request.ControlRebuildId = g.latestAnswer.Load().AddTo(g.recorder.GetProgress(g.id)), g.rebuildID
 	status, err := g.leader.GetGroupStatus(ctx, request)
 	if err != nil {
 		return nil, err

@@ -131,6 +131,10 @@ type Replica struct {
 	decision atomic.Pointer[admission.Decision]
 	// hasDetectedRollback is set once this replica, as the leader, has contradicted the control group's record.
 	hasDetectedRollback atomic.Bool
+	// describedIndex is the highest synced index that DescribeGroup has returned for this replica.
+	describedIndex atomic.Uint64
+	// rollbackIndex is nil until this replica or its leader has set ReplicaStatus.rollback_index.
+	rollbackIndex atomic.Pointer[uint64]
 	// truncatedIndex is this process's latest truncation; a restored snapshot does not count.
 	truncatedIndex atomic.Uint64
 	// peerLogBytes estimates how much of the log through truncatedIndex a peer still holds; see getPeerLogBytes.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,7 +14,10 @@ import (
 // A machine that is reverted with its memory never starts, so admission cannot expose it. Each poll therefore carries the
 // control group's record. A leader that a majority has confirmed since the record was made holds every entry in it, however
 // far its followers lag. If its log contradicts the record, it and its peers repeat their admission, which decides who is
-// excluded, who waits for a current log and who goes on. See journal/copied-and-reverted-disks.md.
+// excluded, who waits for a current log and who goes on.
+//
+// New writes can take the log past the record before that poll. The poll therefore also repeats the leader's previous answer.
+// One process leads a term, so a leader that has never reported that index in this term has lost its memory. See journal/copied-and-reverted-disks.md.
 
 // rollbackNoticeDuration is how long a leader keeps sending ReplicaStatus.has_detected_rollback before it reopens.
 const rollbackNoticeDuration = 3 * exchangeInterval
@@ -31,7 +35,13 @@ func (r *Replica) ConfirmLeaderAgainst(ctx context.Context, progress *clusterpb.
 
 func (r *Replica) compareWithPolledRecord(progress *clusterpb.GroupProgress) error {
 	metadata := r.peers.getMetadata()
-	detail := admission.DescribeRollback(metadata, r.getLogState(), progress)
+	state, describedIndex := r.getLogState(), r.describedIndex.Load()
+	detail := admission.DescribeRollback(metadata, state, progress)
+	if answered := progress.GetAnsweredState(); progress.GetAnsweringReplicaId() == metadata.ReplicaId &&
+		answered.GetTerm() == state.Term && answered.GetMatchIndex() > describedIndex && admission.HasRecordedHistory(metadata, progress) {
+		detail = fmt.Sprintf("its leader has reported index %d in term %d, and remembers only index %d", answered.MatchIndex, state.Term, describedIndex)
+		r.rollbackIndex.Store(&describedIndex)
+	}
 	if detail == "" {
 		return nil
 	}
@@ -46,9 +56,16 @@ func (r *Replica) compareWithPolledRecord(progress *clusterpb.GroupProgress) err
 	return bulkmoverpb.NewUnavailable("group %d: %s", r.config.Group, rollbackCause+detail)
 }
 
+func (r *Replica) raiseDescribedIndex(index uint64) {
+	for previous := r.describedIndex.Load(); previous < index && !r.describedIndex.CompareAndSwap(previous, index); {
+		previous = r.describedIndex.Load()
+	}
+}
+
 // observeRollback ends the Raft loop if other has detected a rollback. A replica in admission is being checked already.
 func (r *Replica) observeRollback(other *clusterpb.ReplicaStatus) {
 	if other.HasDetectedRollback && r.IsRunning() {
+		r.rollbackIndex.CompareAndSwap(nil, other.RollbackIndex)
 		reason := fmt.Sprintf("%snode %d has detected that", rollbackCause, other.NodeId)
 		r.peers.updateFindings(func(findings *admission.Findings) { findings.RollbackReason = reason })
 	}
@@ -61,6 +78,14 @@ func (r *Replica) repeatAdmission(ctx context.Context, cause error) error {
 		if err := notify.Sleep(ctx, rollbackNoticeDuration); err != nil {
 			return err
 		}
+	}
+	// The next admission compares the record with the part of the log that precedes the revert.
+	if index := r.rollbackIndex.Load(); index != nil {
+		start := r.getLogState()
+		start.LastIndex = min(start.LastIndex, *index)
+		r.peers.updateMetadata(func(metadata *clusterpb.ReplicaMetadata) {
+			metadata.UncheckedStart = cmp.Or(metadata.UncheckedStart, start)
+		})
 	}
 	if err := r.saveMetadata(); err != nil {
 		return err

@@ -57,6 +57,7 @@ func (r *Replica) GetStatus() *clusterpb.ReplicaStatus {
 	status.NewestMembers, status.NewestMembersPosition = r.peers.getNewestMembers()
 	findings := r.peers.getFindings()
 	status.IsLogCopied, status.HasDetectedRollback = findings.Proof.IsCopied, r.hasDetectedRollback.Load()
+	status.RollbackIndex = r.rollbackIndex.Load()
 	status.Fenced, status.RestoreInProgress = metadata.Fence != nil, metadata.AcceptedRecovery != nil
 	if status.Node.FenceReason = r.getReportedWait(); findings.IsSpendingToken {
 		status.SpenderStartId = r.peers.startID
@@ -100,6 +101,7 @@ func (r *Replica) DescribeGroup() *bulkmoverpb.GroupStatus {
 		}
 	})
 	own := r.GetStatus()
+	r.raiseDescribedIndex(own.Node.SyncedIndex)
 	group.Nodes, group.CommittedIndex = r.describeMembers(own), own.AppliedIndex
 	group.Incarnation = admission.GetIncarnation(own.InitialMembers)
 	return group
