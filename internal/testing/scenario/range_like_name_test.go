@@ -35,6 +35,7 @@ func TestEarlierPartitionWithARangeNameStaysAPartition(t *testing.T) {
 	}
 	requireListedNames("p " + name)
 
+	c.runCommand("backup create --all %s", t.TempDir())
 	records.moveAndReleaseSource()
 	records.checkRecords(destinationGroup)
 	c.runCommand("partition drop %s --yes", name)
