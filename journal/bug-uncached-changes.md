@@ -60,6 +60,19 @@ A move that was resumed after 150 MB of scattered writes, under 2,500 writes/s, 
 | Workers that only fill the block cache | A small cache evicts the blocks before the single reader arrives. |
 | An iterator for each worker | Each holds a block of every level, of up to 16 MiB. |
 
+## Two bugs of the preferred full copy
+
+**Found by** a model-run tester.
+
+**It discarded unflushed records.** A follower replayed its log into its memtable, and installed a snapshot, which discarded that log. The full copy then closed the store without a flush, and deleted it if it
+had no table. A record that the peers had damaged was lost. Every other full copy had the same mistake, and so had the installation of a clone, and a store that is kept after a missed split or merge.
+All now call `flushKeptStore`. The cost: an intact store whose flush fails, as on a full disk, is not superseded until a flush succeeds. A damaged or removed one is closed regardless.
+A crash between the snapshot and the flush still loses the follower's instance of those records.
+Tests: `TestSupersededStoreHasItsUnflushedRecords`, `TestKeptSourceOfAMergeHasItsUnflushedRecords` and `TestFullCopyWaitsForTheFlushOfAnIntactStore`.
+
+**It compared only logical bytes.** A follower with 40 MB of incompressible values, which had missed 440 MB of zeros, received 40.7 MB instead of about 0.7 MB. The peer's stored bytes must now also be 11 times the follower's
+logical bytes. The follower's stored bytes would omit its memtable. The cost: with compressible records, the full copy starts at a higher factor. Test: `TestCopyThatLacksOnlyCompressibleRecordsGetsChanges`.
+
 ## What remains
 
 Changes still take 2 to 6 times as long per byte as a full copy. A scattered key costs a block of 16 KiB and about 40 µs of CPU on each side, and a batch's change index is read serially. The receiver

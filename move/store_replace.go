@@ -13,6 +13,9 @@ func (c *StoreReplica) restartRepair(ctx context.Context, index uint64) error {
 	if err := c.replica.waitForHistory(ctx, &clusterpb.StoreState{AppliedIndex: index}); err != nil {
 		return err
 	}
+	if err := c.flushKeptStore(); err != nil {
+		return err
+	}
 	if isCompleteStore(c.getOpenStore()) {
 		c.supersededIndex.Store(c.getIntactIndex())
 	}
@@ -34,8 +37,23 @@ func (c *StoreReplica) restartRepair(ctx context.Context, index uint64) error {
 	return nil
 }
 
-// supersedeStore closes the store, and makes the next OpenStore find an empty one. At most one store is superseded at a
-// time: the latest that was complete. One that is damaged, and opens as empty or not at all, replaces none.
+// flushKeptStore flushes a complete store whose files outlast it, because the log may no longer have its unflushed records.
+// It ignores the failure of a damaged store, which must be replaced regardless.
+func (c *StoreReplica) flushKeptStore() error {
+	store := c.getOpenStore()
+	if !isCompleteStore(store) {
+		return nil
+	}
+	err := store.Flush()
+	if err != nil && (c.isDamaged.Load() || c.isFoundDamaged(store) || errors.Is(err, ErrDamaged)) {
+		c.logger.Warn("flushing the damaged store failed", "error", err)
+		return nil
+	}
+	return err
+}
+
+// supersedeStore closes the store, after flushKeptStore, and makes the next OpenStore find an empty one. At most one store
+// is superseded at a time: the latest that was complete. One that is damaged, and opens as empty or not at all, replaces none.
 func (c *StoreReplica) supersedeStore() error {
 	c.supersededMutex.Lock()
 	defer c.supersededMutex.Unlock()

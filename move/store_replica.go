@@ -48,6 +48,8 @@ type StoreReplica struct {
 	isDamaged atomic.Bool
 	// isDiscarded is true from DiscardCopy until announceTerm. The copy is lagging and has no files during that time.
 	isDiscarded atomic.Bool
+	// keepsFiles is true if the copy has been removed, and its files stay for the stores that succeed it.
+	keepsFiles atomic.Bool
 	// isHistoryChecked is true once checkHistory has decided.
 	isHistoryChecked atomic.Bool
 	// hasNewLog is true from a peer's snapshot that does not continue the catalog until compareUnknownHistory.
@@ -318,6 +320,11 @@ func (c *StoreReplica) run() {
 	c.dropCommands(math.MaxUint64)
 	c.changed.Broadcast()
 	c.cloneIfRemoved()
+	if c.keepsFiles.Load() {
+		if err := c.flushKeptStore(); err != nil {
+			c.logger.Error("flushing the removed store failed", "error", err)
+		}
+	}
 	// The lock waits for a deletion that collectSuperseded has started.
 	c.supersededMutex.Lock()
 	defer c.supersededMutex.Unlock()

@@ -173,6 +173,9 @@ func (c *StoreReplica) useClone() (err error) {
 	if isSlotTaken || store != nil && !c.isDamaged.Load() && !storemachine.NeedsClone(store.GetState(), ancestors[0]) {
 		return storage.RemoveClone(c.ctx, c.id, pacing.Unlimited{})
 	}
+	if err := c.flushKeptStore(); err != nil {
+		return err
+	}
 	c.usable.Store(nil)
 	c.isHistoryChecked.Store(false)
 	c.isDamaged.Store(false)

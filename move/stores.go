@@ -110,6 +110,7 @@ func (r *Replica) stopCopy(id uint64, keepsFiles bool) {
 		return
 	}
 	if delete(r.copies, id); removed != nil {
+		removed.keepsFiles.Store(keepsFiles)
 		removed.cancel()
 	}
 	r.removing[getRemovalKey(id)] = done

@@ -34,6 +34,15 @@ func TestCopyThatLacksNearlyEverythingIsCopiedInFull(t *testing.T) {
 	}
 }
 
+// The peer's logical bytes are far above the factor, and its StoredBytes, which a full copy sends, are not.
+func TestCopyThatLacksOnlyCompressibleRecordsGetsChanges(t *testing.T) {
+	local := Local{State: newState(localIndex), AvailableBytes: 1 << 40}
+	local.State.Summary.LogicalBytes = 40 << 20
+	if peer := (testPeer{storedBytes: 41 << 20}); startsFullCopy(t, local, []testPeer{peer, peer}) {
+		t.Error("the repair starts a full copy; expected changes")
+	}
+}
+
 // startsFullCopy reports whether a repair supersedes the local copy before its first export.
 func startsFullCopy(t *testing.T, local Local, peers []testPeer) bool {
 	local.Peers = &clusterpb.GroupAddress{Nodes: []*messagepb.NodeAddress{{Id: 1}, {Id: 2}}}

@@ -101,7 +101,10 @@ func (r *Repair) isFullCopyCheaper(local Local, exporters []clusterpb.PeerAddres
 		return false
 	}
 	ownBytes := own.Summary.GetLogicalBytes()
+	// Files are sent compressed, so the factor must also hold for the peer's stored bytes, even if local's records are incompressible.
+	report, _ := r.getExporterReport()
 	return peer.Summary.GetLogicalBytes() >= ownBytes+max(missedBytesFactor*ownBytes, minPreferredCopyBytes) &&
+		report.StoredBytes >= ownBytes+missedBytesFactor*ownBytes &&
 		local.AvailableBytes >= r.estimateRequiredBytes()
 }
 

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -22,6 +23,8 @@ type testPeer struct {
 	downtime                                 time.Duration
 	lacksChanges, hasOtherDigest, isDisputed bool
 	isOutdated                               bool
+	// storedBytes is that of a current copy; 0 means 1 GiB.
+	storedBytes uint64
 }
 
 // The first steps of a repair that end it or give a store up.
@@ -50,7 +53,7 @@ func (p testPeer) answerCall(request proto.Message, elapsed time.Duration) (prot
 		return &clusterpb.StoreReport{OutdatedState: state, StoredBytes: 1 << 30}, nil
 	case !isExport:
 		return &clusterpb.StoreReport{
-			State: state, StoredBytes: 1 << 30, IsDisputed: p.isDisputed,
+			State: state, StoredBytes: cmp.Or(p.storedBytes, 1<<30), IsDisputed: p.isDisputed,
 		}, nil
 	case p.lacksChanges:
 		return &clusterpb.ExportResponse{State: state}, nil

@@ -76,7 +76,7 @@ func TestOutdatedCopyAndOneLogRestoreAStore(t *testing.T) {
 	}
 }
 
-// The log names the files of a move, and does not contain them. Without them, the move aborts and its source serves on.
+// The log names the files of a move, and does not contain them. Without them, the move copies the partition again.
 func TestOutdatedCopyOfAnArrivingStoreLetsItsMoveEnd(t *testing.T) {
 	for seed := range uint64(outdatedCopySeedCount) {
 		areFilesLost := seed%2 == 1
