@@ -29,6 +29,9 @@ const (
 type requestLog struct {
 	// rebuildMutex is read-locked during each such request, and locked during a rebuild and the repetitions.
 	rebuildMutex sync.RWMutex
+	// recreationMutex is locked while recreatedName can exist, and throughout a rebuild. A rebuild can forget part of a drop,
+	// after which neither its findings nor the worker's final refusals would be violations.
+	recreationMutex sync.Mutex
 	// latestRequests has the latest func(context.Context) error about each subject.
 	latestRequests sync.Map
 	// lastRebuiltID is ControlRebuildReport.last_id of the latest rebuild.
@@ -50,6 +53,8 @@ func (r *run) isForgottenMove(id uint64, err error) bool {
 
 // rebuildControlGroup replaces the control group's disks for good, by empty ones or by old copies.
 func (f *fault) rebuildControlGroup() (bool, error) {
+	f.requests.recreationMutex.Lock()
+	defer f.requests.recreationMutex.Unlock()
 	// Only the initial nodes have exactly each other as their peers.
 	isEmptied := f.random.IntN(3) > 0 &&
 		!slices.ContainsFunc(f.members, func(node localcluster.Node) bool { return node.ID > membersPerGroup })

@@ -91,6 +91,8 @@ func (r *run) runRecreations(ctx context.Context) {
 }
 
 func (r *run) checkRecreation(group uint64) error {
+	r.requests.recreationMutex.Lock()
+	defer r.requests.recreationMutex.Unlock()
 	if err := r.waitUntil(recreatedName+" is created", func(ctx context.Context) error {
 		_, err := r.admin.CreatePartition(ctx, &bulkmoverpb.CreatePartitionRequest{Name: recreatedName, Group: group})
 		if err != nil {
