@@ -54,6 +54,15 @@ func (c *Client) ListRanges(ctx context.Context, partition string) ([]*bulkmover
 	return response.Ranges, nil
 }
 
+// ListCachedRangeNames returns the names of the ranges of partition that the client knows, except the lowest. It sends no
+// request, so the result can be incomplete or outdated.
+func (c *Client) ListCachedRangeNames(partition string) (names []string) {
+	for _, known := range c.getRangeTable(partition) {
+		names = append(names, known.name)
+	}
+	return names
+}
+
 func (c *Client) getRangeTable(partition string) rangeTable {
 	if table, isSplit := c.rangeTables.Load(partition); isSplit {
 		return table.(rangeTable)

@@ -114,7 +114,7 @@ func (s kvServer) redirectWriteID(
 		ctx, cancel = context.WithTimeout(ctx, firstRedirectTimeout)
 		defer cancel()
 	}
-	response, err := s.callIssuer(ctx, messagepb.GetPartitionName(name), request, result.Position)
+	response, err := s.callIssuer(ctx, messagepb.GetPartitionName(name), request, result)
 	switch {
 	case err == nil && response != nil:
 		result.Applied, result.Version = response.Applied, response.Version
@@ -133,14 +133,16 @@ func (s kvServer) redirectWriteID(
 }
 
 // callIssuer sends request to the range of partitionName that has issued its ID's position. It returns nil if that range no
-// longer exists. It needs the control group only if the issuer is neither the lowest range nor in this group.
+// longer exists. table describes the calling range. It lists the ranges at the control group only if this node knows no
+// name that matches.
 func (s kvServer) callIssuer(
-	ctx context.Context, partitionName string, request *bulkmoverpb.RedirectWriteIDRequest, tableEnd uint64,
+	ctx context.Context, partitionName string, request *bulkmoverpb.RedirectWriteIDRequest, table partition.WriteResult,
 ) (*bulkmoverpb.RedirectWriteIDResponse, error) {
 	isIssuer := func(name string) bool {
-		return messagepb.GetPartitionName(name) == partitionName && mayBeIssuer(name, request.WriteId.Position, tableEnd)
+		return messagepb.GetPartitionName(name) == partitionName && mayBeIssuer(name, request.WriteId.Position, table.Position)
 	}
-	names := []string{partitionName}
+	names := append(s.router.proxy.ListCachedRangeNames(partitionName),
+		partitionName, messagepb.FormatRangeName(partitionName, table.Bounds.GetEndKey()))
 	s.replica.InspectCatalog(func(current *catalog.Catalog, _ uint64) {
 		names = append(names, current.ListPartitions(catalog.Serving, catalog.Frozen)...)
 	})
