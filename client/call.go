@@ -115,7 +115,7 @@ func (c *call) run(ctx context.Context) error {
 			return err
 		}
 		owner := c.resolveGroup(ctx)
-		if c.selectRange() {
+		if c.selectRange() || owner != nil && c.needsWritePosition(c.entry) {
 			continue
 		}
 		var target *node
@@ -174,7 +174,7 @@ func (c *call) run(ctx context.Context) error {
 // prepareAttempt obtains the write position and the fence of the call's range. Its error ends the call.
 func (c *call) prepareAttempt(ctx context.Context) error {
 	c.selectRange()
-	if c.write != nil && !c.write.isSupplied && !c.mayHaveApplied && c.write.positionEntry != c.client.getPartitionEntry(c.partition) {
+	if c.write != nil && c.needsWritePosition(c.client.getPartitionEntry(c.partition)) {
 		var err error
 		if c.write.positionEntry, err = c.selectRangeWithPosition(ctx); err != nil {
 			return err

@@ -18,7 +18,7 @@ var processStartedAt = time.Now()
 // but never a write that applies twice.
 type writePosition struct {
 	value atomic.Uint64
-	// expiresAfter is a time since processStartedAt.
+	// expiresAfter is a time since processStartedAt. It is 0 unless the range has issued value, as far as the client knows.
 	expiresAfter atomic.Int64
 	// refreshed is set while a call reads the position for the writes that follow it, and is closed afterwards.
 	refreshed atomic.Pointer[chan struct{}]
@@ -37,6 +37,8 @@ func (p *writePosition) update(value uint64, requestedAt time.Time) {
 func (p *writePosition) isRecent() bool {
 	return int64(time.Since(processStartedAt)) < p.expiresAfter.Load()
 }
+
+func (p *writePosition) isIssued() bool { return p.expiresAfter.Load() != 0 }
 
 // identifiedWrite is the ID of a call of kindIdentifiedWrite, in the call's own copy of the request.
 type identifiedWrite struct {
@@ -95,6 +97,12 @@ func copyWithWriteID(request any, id *bulkmoverpb.WriteID) any {
 			AllowsAnyPrefixes: batch.AllowsAnyPrefixes,
 		}
 	}
+}
+
+// needsWritePosition reports whether the call must read a position before an attempt at the range of entry. No attempt takes
+// a position that its range has not issued, because it could not be repeated. Another call can replace an entry at any time.
+func (c *call) needsWritePosition(entry *partitionEntry) bool {
+	return c.write != nil && !c.write.isSupplied && !c.mayHaveApplied && (c.write.positionEntry != entry || !entry.writePosition.isIssued())
 }
 
 // selectRangeWithPosition returns the entry of the call's range, once that has a recent write position. Reading one can show
