@@ -193,7 +193,27 @@ func TestBlocksEndBetweenRecords(t *testing.T) {
 }
 
 // FuzzDelimitedRows checks that the division into blocks agrees with the decoder, and the decoder with encoding/csv.
+// hasStartOfAnotherFile reports whether one of rows, which are valid CSV with two fields, starts with an unquoted byte order
+// mark or has the names key and value.
+func hasStartOfAnotherFile(rows string) bool {
+	for reader := csv.NewReader(strings.NewReader(rows)); ; {
+		text := strings.TrimLeft(rows[reader.InputOffset():], "\n")
+		record, err := reader.Read()
+		if err != nil {
+			return false
+		}
+		row := strings.Join(record, ",")
+		if strings.HasPrefix(text, "\ufeff") ||
+			len(row) == len("key,value") && (strings.EqualFold(row, "key,value") || strings.EqualFold(row, "value,key")) {
+			return true
+		}
+	}
+}
+
 func FuzzDelimitedRows(f *testing.F) {
+	f.Add("a,b\n\n\ufeffc,d\n")
+	f.Add("a,b\nVALUE,\"key\"\n")
+	f.Add("\"\ufeffa\",\ufeffb\nkey,key\nkey,values\n\"c\nkey,value\n\ufeff\",d\n")
 	f.Add("a,\"b\"\"\n\"\n\"c\",d\"\n")
 	f.Add("a,\"b\n")
 	f.Add("\"a\",\n\n,\nb,c")
@@ -207,8 +227,10 @@ func FuzzDelimitedRows(f *testing.F) {
 		reader.FieldsPerRecord = 2
 		records, csvError := reader.ReadAll()
 		if csvError != nil || strings.Contains(rows, "\r") || !utf8.ValidString(rows) || len(rows) > 1000 ||
-			err != nil && strings.Contains(err.Error(), joinedFilesHint) ||
 			slices.ContainsFunc(records, func(record []string) bool { return record[0] == "" }) {
+			return
+		}
+		if err != nil && strings.Contains(err.Error(), joinedFilesHint) && hasStartOfAnotherFile(rows) {
 			return
 		}
 		if expected := slices.Concat(records...); err != nil || !slices.Equal(fields, expected) {
