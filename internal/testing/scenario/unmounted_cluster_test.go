@@ -46,7 +46,10 @@ func TestClusterWithoutItsVolumesDeniesAndAcceptsNothing(t *testing.T) {
 	for _, id := range listInitialMembers(sourceGroup) {
 		c.waitForLogText(id, expectedText)
 	}
-	for _, command := range []string{"get resident key", "partition create resident --group 1", "partition list", "move status 1"} {
+	for _, command := range []string{
+		"get resident key", "put resident key other", "partition show resident", "partition create resident --group 1", "partition list",
+		"move status 1", "get resident key", // The last ones follow any wait for announcements, which lasts 4.5 s.
+	} {
 		c.requireCommandFailure("still unavailable", "%s --retry-timeout 1s", command)
 	}
 	c.requireNoLog(slices.Concat(listInitialMembers(sourceGroup), listInitialMembers(destinationGroup))...)
