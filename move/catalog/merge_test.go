@@ -17,9 +17,17 @@ func newReleaseMergeSource(id uint64) *command {
 	return &command{Kind: &clusterpb.Command_ReleaseMergeSource{ReleaseMergeSource: &clusterpb.ReleaseMergeSource{StoreId: id}}}
 }
 
+func newSplittableVersion6Catalog(t *testing.T) *testCatalog {
+	c := newSplittableCatalog(t)
+	if err := c.setClusterVersion(clusterpb.ClusterVersion6); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
 // newMergeableCatalog has the ranges "p", "m" and "t" in the stores 1, 5 and 6.
 func newMergeableCatalog(t *testing.T) *testCatalog {
-	c := newSplittableCatalog(t)
+	c := newSplittableVersion6Catalog(t)
 	c.requireAccepted(newSplit("p", 5, "m"), newSplit("m", 6, "t"))
 	c.requireRefused(messagepb.Refusal_REASON_UNAVAILABLE, newMerge("p", "m", 7))
 	c.requireAccepted(c.newAdjustment(1))

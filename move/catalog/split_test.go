@@ -47,7 +47,7 @@ func (c *testCatalog) newAdjustment(id uint64) *command {
 
 func newVersion5Catalog(t *testing.T) *testCatalog {
 	c := newTestCatalog(t)
-	if err := c.setClusterVersion(clusterpb.MaxClusterVersion); err != nil {
+	if err := c.setClusterVersion(clusterpb.ClusterVersion5); err != nil {
 		t.Fatal(err)
 	}
 	return c

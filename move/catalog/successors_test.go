@@ -36,7 +36,7 @@ func TestSuccessorsFollowSplitsAndMerges(t *testing.T) {
 }
 
 func TestStoreThatHasForgottenAMergeIsASuccessorOfEveryStore(t *testing.T) {
-	c := newSplittableCatalog(t)
+	c := newSplittableVersion6Catalog(t)
 	const firstID = 10
 	for id := uint64(firstID); id < firstID+4*maxMergedStoreCount; id += 2 {
 		c.requireAccepted(newSplit("p", id, "m"))

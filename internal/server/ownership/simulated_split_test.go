@@ -33,9 +33,13 @@ type keyWrites [len(splitKeys)]int
 
 func getSplitKey(name string) []byte { return []byte(splitKeys[splitKeyIndexes[name]]) }
 
-// newSplittingSimulation has one partition, at cluster version 5, which the operator also splits.
+// newSplittingSimulation has one partition, at the latest cluster version, which the operator also splits.
 func newSplittingSimulation(seed uint64, reconcile reconcileFunction) *simulation {
-	s := newSimulation(2*seed+1, reconcile)
+	return newSplittingSimulationAtVersion(seed, reconcile, clusterpb.MaxClusterVersion)
+}
+
+func newSplittingSimulationAtVersion(seed uint64, reconcile reconcileFunction, clusterVersion uint32) *simulation {
+	s := newSimulationAtVersion(2*seed+1, reconcile, clusterVersion)
 	s.keyNames, s.faultStepCount = splittableRanges, 2*faultStepCount
 	return s
 }

@@ -95,10 +95,13 @@ type simulation struct {
 }
 
 func newSimulation(seed uint64, reconcile reconcileFunction) *simulation {
+	return newSimulationAtVersion(seed, reconcile, []uint32{clusterpb.MinClusterVersion, clusterpb.MaxClusterVersion}[seed%2])
+}
+
+func newSimulationAtVersion(seed uint64, reconcile reconcileFunction, clusterVersion uint32) *simulation {
 	s := &simulation{
-		random: rand.New(rand.NewPCG(seed, 0)), reconcile: reconcile,
-		clusterVersion: []uint32{clusterpb.MinClusterVersion, clusterpb.MaxClusterVersion}[seed%2],
-		lineages:       map[*clusterpb.DirectoryEntry]int{}, oracle: newOracle(), events: map[event]int{},
+		random: rand.New(rand.NewPCG(seed, 0)), reconcile: reconcile, clusterVersion: clusterVersion,
+		lineages: map[*clusterpb.DirectoryEntry]int{}, oracle: newOracle(), events: map[event]int{},
 		keyNames: partitionNames, faultStepCount: faultStepCount,
 		faults: []event{eventLeaderChange, eventOutage, eventReboot},
 	}

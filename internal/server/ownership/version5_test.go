@@ -37,3 +37,17 @@ func TestRecoveryUnderOldRecordsCompletesAtClusterVersion5(t *testing.T) {
 		t.Errorf("groups %v serve; expected [1]", ids)
 	}
 }
+
+func TestRandomFaultsAtClusterVersion5(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64, reconcile reconcileFunction) *simulation {
+		return newSimulationAtVersion(2*seed+1, reconcile, clusterpb.ClusterVersion5)
+	}, *seedCount/2, allEvents)
+}
+
+func TestRandomFaultsWithSplitsAtClusterVersion5(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64, reconcile reconcileFunction) *simulation {
+		return newSplittingSimulationAtVersion(seed, reconcile, clusterpb.ClusterVersion5)
+	}, *seedCount/3, append([]event{eventSplit, eventReplayedSplit}, allEvents...))
+}
