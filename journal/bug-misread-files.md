@@ -16,8 +16,9 @@ of the columns, a byte order mark inside the file, and `|` as the delimiter.
 | Refuse every line break in a TSV field | Only a row whose first and last lines both have all fields is ambiguous. |
 
 The first fix refused any row whose key and value were two column names. With `--key-column`, a model-run tester had it refuse `word,count,17` under the header
-`word,next,count`. With ignored columns, a row is now a header only if it has the selected names in their own columns, or every name.
+`word,next,count`. With ignored columns, a row is now a header only if it has both selected names, in any columns. A first version required them in their own columns, or every name;
+another model-run tester then had `email,id,full_name` under `id,email,name` loaded as a record, and the later keys and values exchanged.
 
-**Cost.** With ignored columns, a second header that differs in both its names and its order becomes a record. A CSV record that looks like a header needs JSON Lines. A TSV value with a line break and a later tab needs `--format csv`.
+**Cost.** With ignored columns, a second header that has a new name in the key's or the value's column becomes a record. A CSV record that looks like a header needs JSON Lines. A TSV value with a line break and a later tab needs `--format csv`.
 
 **Tests.** `TestAmbiguousRowIsRefusedWithItsLine`, `TestUnambiguousRowIsRead`, `TestEveryTruncationOfCompressedFileIsRefused`.

@@ -33,15 +33,15 @@ func (h *delimitedHeader) checkRow(text, key, value []byte) error {
 }
 
 // isRepeatedBy reports whether the row text can be the header of another file. If columns are ignored, that has the names of
-// the key and the value in their columns, or all names in any order.
+// the key and the value, in any columns.
 func (h *delimitedHeader) isRepeatedBy(text, key, value []byte) bool {
 	if !h.isColumnName(key) || !h.isColumnName(value) || bytes.EqualFold(key, value) {
 		return false
 	}
-	if h.columnCount == 0 || bytes.EqualFold(key, []byte(h.key.name)) && bytes.EqualFold(value, []byte(h.value.name)) {
+	if h.columnCount == 0 {
 		return true
 	}
-	decoder, missingNames := rowDecoder{header: h}, slices.Clone(h.names)
+	decoder, missingNames := rowDecoder{header: h}, [][]byte{[]byte(h.key.name), []byte(h.value.name)}
 	for range h.columnCount {
 		var field []byte
 		field, text, _, _ = decoder.decodeField(text) // The caller has decoded the same text without an error.

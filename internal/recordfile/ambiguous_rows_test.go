@@ -20,6 +20,7 @@ func TestAmbiguousRowIsRefusedWithItsLine(t *testing.T) {
 		{csv, "key,value\na,1\nkey_base64,value\nYg==,2\n", repeatedHeader},
 		{csv, "key_base64,value_base64\nYQ==,\nkey_base64,value_base64\n", repeatedHeader},
 		{named, "id\tname\temail\n1\ta\tb\nname\temail\tid\n", repeatedHeader},
+		{named, "id\temail\tname\n1\ta\tb\nemail\tid\tfull_name\n", repeatedHeader},
 		{named, "id\tname\temail\n1\ta\tb\nID\tphone\temail\n", repeatedHeader},
 		{csv, "key,value\na,1\n\uFEFF\"key\",\"value\"\n", "byte order mark"},
 		{csv, encodeUTF16("key,value\na,1\n") + encodeUTF16("b,2\n"), "byte order mark"},
@@ -43,8 +44,8 @@ func TestUnambiguousRowIsRead(t *testing.T) {
 	}{
 		{Layout{Format: TSV}, "key\tvalue\na\t\"b\nc\"\n\"d\ne\"\tf\n", []string{"a", "b\nc", "d\ne", "f"}},
 		{
-			Layout{Format: CSV, KeyColumn: "word", ValueColumn: "next"}, "word,next,count\nword,count,17\nnext,word,17\ncount,next,next\n",
-			[]string{"word", "count", "next", "word", "count", "next"},
+			Layout{Format: CSV, KeyColumn: "word", ValueColumn: "next"}, "word,next,count\nword,count,17\ncount,next,next\n",
+			[]string{"word", "count", "count", "next"},
 		},
 		{Layout{Format: CSV}, "key\tvalue\na\t\"b\nc\td\"\n", []string{"a", "b\nc\td"}},
 		{Layout{Format: CSV, IsFormatInferred: true}, "key,value\na,\"b\nc,d\"\n", []string{"a", "b\nc,d"}},
