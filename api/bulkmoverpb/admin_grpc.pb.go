@@ -261,7 +261,7 @@ type AdminClient interface {
 	DropPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Empty, error)
 	// DiscardCopy deletes the copy of a partition that a group keeps in quarantine. It never deletes a served one.
 	DiscardCopy(ctx context.Context, in *DiscardCopyRequest, opts ...grpc.CallOption) (*Empty, error)
-	// VerifyPartition rescans every replica at one version.
+	// VerifyPartition rescans every replica of each range at one version of that range.
 	VerifyPartition(ctx context.Context, in *PartitionRequest, opts ...grpc.CallOption) (*Verification, error)
 	// SetAtomicPrefix permits splits between the prefixes, and makes the partition refuse each batch across them.
 	SetAtomicPrefix(ctx context.Context, in *messagepb.SetAtomicPrefixRequest, opts ...grpc.CallOption) (*Partition, error)
@@ -676,7 +676,7 @@ type AdminServer interface {
 	DropPartition(context.Context, *PartitionRequest) (*Empty, error)
 	// DiscardCopy deletes the copy of a partition that a group keeps in quarantine. It never deletes a served one.
 	DiscardCopy(context.Context, *DiscardCopyRequest) (*Empty, error)
-	// VerifyPartition rescans every replica at one version.
+	// VerifyPartition rescans every replica of each range at one version of that range.
 	VerifyPartition(context.Context, *PartitionRequest) (*Verification, error)
 	// SetAtomicPrefix permits splits between the prefixes, and makes the partition refuse each batch across them.
 	SetAtomicPrefix(context.Context, *messagepb.SetAtomicPrefixRequest) (*Partition, error)

@@ -1982,7 +1982,8 @@ type Partition struct {
 	// The start of the latest backup; 0 if there was none.
 	LastBackupUnixMs int64 `protobuf:"varint,370,opt,name=last_backup_unix_ms,json=lastBackupUnixMs,proto3" json:"last_backup_unix_ms,omitempty"`
 	// Set for a range until its group has divided the digest after a split. Its digest is then meaningless, and its
-	// key_count and logical_bytes are estimates. The sums for the partition are exact.
+	// key_count and logical_bytes are estimates. The sums for the partition are exact, unless it is set for the partition
+	// too, whose group has then lost a provisional range in a forced recovery.
 	IsDigestProvisional bool `protobuf:"varint,343,opt,name=is_digest_provisional,json=isDigestProvisional,proto3" json:"is_digest_provisional,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -3827,7 +3828,7 @@ type RemoveNodeRequest struct {
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As in ReplaceNodeRequest.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Refuses the removal of a voter. Only between nodes, and from cluster version 5.
+	// Refuses the removal of a voter. Only between nodes, and from cluster version 6.
 	RequiresLearner bool `protobuf:"varint,590,opt,name=requires_learner,json=requiresLearner,proto3" json:"requires_learner,omitempty"`
 	// From GetSequenceNumber.
 	SequenceNumber uint64 `protobuf:"varint,15,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
