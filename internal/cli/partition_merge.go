@@ -58,6 +58,10 @@ Repeating it continues a merge that was interrupted. It fails if no range starts
 }
 
 func (in *invocation) runMerge(name string, key []byte, isBoundaryOptional bool) error {
+	// The move that joins the ranges' groups would run at any cluster version.
+	if err := in.checkClusterVersion(clusterpb.ClusterVersion6, "partition merge"); err != nil {
+		return err
+	}
 	partition, err := in.fetchListedPartition(name)
 	if err != nil {
 		return err

@@ -52,6 +52,7 @@ func TestVersion5ClusterUpgradesUnderTrafficAndRestoresItsBackup(t *testing.T) {
 	c.switchBinary(c.KillNode, binaryPath, listNodesAt(1)...)
 	c.switchBinary(c.TerminateNode, binaryPath, listNodesAt(2)...)
 	moveUpperRange()
+	c.requireMergeRefusedWithoutAMove(split.Partition)
 
 	for index, stopNode := range []func(uint64) error{c.KillNode, c.TerminateNode, c.KillNode} {
 		c.switchBinary(stopNode, previousBinary, listNodesAt(index)...)
@@ -92,4 +93,15 @@ func TestVersion5ClusterUpgradesUnderTrafficAndRestoresItsBackup(t *testing.T) {
 	runPrevious("backup create saved %s", backups)
 	runPrevious("backup restore %s later --partition saved --group %d", backups, sourceGroup)
 	(&recordSet{cluster: c, partition: "later", values: saved.values}).checkRecords(sourceGroup)
+}
+
+// requireMergeRefusedWithoutAMove needs the last two ranges of partition in different groups, and cluster version 5.
+func (c *testCluster) requireMergeRefusedWithoutAMove(partition string) {
+	c.t.Helper()
+	ranges := c.getPartition(partition).Ranges
+	lower, upper := ranges[len(ranges)-2], ranges[len(ranges)-1]
+	c.requireCommandFailure("finalize-upgrade", "partition merge %s --base64 --at %s", partition, base64.StdEncoding.EncodeToString(upper.Bounds.StartKey))
+	if group := c.getPartition(partition).Ranges[len(ranges)-1].Group; group == lower.Group {
+		c.t.Fatalf("both ranges are in group %d after the refused merge; the upper one was in group %d", group, upper.Group)
+	}
 }
