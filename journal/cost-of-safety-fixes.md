@@ -11,3 +11,19 @@ cores, with the command of [a move on one machine](../docs/performance.md#a-move
 Every difference is within the spread of the runs. The whole benchmark took 111 to 115 s instead of 98 to 106 s, probably because
 `partition verify` now reads a partition twice. These moves deferred their compactions, so they do not show the cost of ingesting without
 splitting tables on a nearly full disk.
+
+## The fixes for cluster version 6
+
+These were measured together too. Of them, [the receivers' check of each chunk](bug-unchecked-chunks.md) adds work to a move. The commits ran alternately on a quiet machine of 32 cores, with at most 2% steal time,
+and every answer was right.
+
+```sh
+bulkmover bench --profile reference --shape blobs --size 3GB --other-size 500MB --baseline 8s --after 5s --dir /dev/shm
+```
+
+| Commit | MB/s | Worst ratio | Worst ratio of the 5 s windows' 95th percentiles | Write gap, ms |
+| --- | --- | --- | --- | --- |
+| bc57c64a | 203, 204, 214 | 1.74, 1.44, 1.52 | 2.18, 1.51, 1.58 | 45, 39, 40 |
+| 6d987e38 | 223, 213, 225 | 1.42, 1.47, 1.45 | 1.49, 1.63, 1.49 | 34, 31, 37 |
+
+No cost shows where the disk is the limit. Why the later commit is faster was not traced. Small records, shared moves and the `fast` profile, where the CPU matters more, were not compared.

@@ -526,3 +526,17 @@ and was correctly not ready. The test then waited for a rare moment of readiness
 
 The link and the partition are now both ten times as large, so the copy still takes a minute. The checks are unchanged. It passed 12 runs of 12 with the same timeout of 40 s.
 A model that did not write the change found it as strict. As before, its last check accepts any reason for not being ready.
+
+## Review of the changes for cluster version 6
+
+Model-run testers who wrote none of them read each changed test. The verdicts are model-labelled. Changes that are not listed were as strict or stricter.
+
+| Change | Verdict |
+| --- | --- |
+| The ownership simulation and the catalog's split tests moved from version 5 to 6 | Weaker, and restored: both run at version 5 again. |
+| `FuzzDelimitedRows` skipped every refusal of concatenated files | Weaker, and restored. |
+| Two tests of empty control records use records without a group | Slightly weaker. A group can no longer register before the permit's check. |
+| The first two tests of recoveries during a finalization start only from version 4 | Slightly weaker, and not restored. |
+| Three simulations of a file that every replica loses require a commit instead of an abort | As strict. A new one covers the abort after a second loss. |
+| The split's fault test has three steps instead of four | As strict. A split no longer declares the prefix. |
+| `fault-test` has two more workers, which read across ranges and create a split partition again | They weaken no check. They do not compare values with acknowledged writes. |
