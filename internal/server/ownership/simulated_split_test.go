@@ -103,7 +103,7 @@ func (s *simulation) checkQuarantine(g *simulatedGroup, quarantine *clusterpb.Qu
 		return
 	}
 	held := g.catalog.GetPartition(quarantine.Partition)
-	if !catalog.IsOwned(held) || cmp.Or(held.Incoming.GetId(), held.StoreId) != quarantine.OperationId {
+	if !catalog.IsOwned(held) || cmp.Or(held.Incoming.GetId(), held.ReplayedSplitId, held.StoreId) != quarantine.OperationId {
 		return
 	}
 	for _, entry := range c.ListOverlappingRanges(messagepb.GetPartitionName(quarantine.Partition), g.stores[held.StoreId].bounds) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
@@ -141,7 +142,8 @@ func (c *testCluster) salvageRecords(nodeID uint64) (exported map[string]string,
 	c.requireNoError(err)
 	defer directory.Close()
 	exported = map[string]string{}
-	for _, selected := range slices.DeleteFunc(directory.ListPartitions(), salvage.Partition.IsOldCopy) {
+	isOfEndedRange := func(listed salvage.Partition) bool { return strings.Contains(listed.Name, "@stores/") }
+	for _, selected := range slices.DeleteFunc(directory.ListPartitions(), isOfEndedRange) {
 		c.requireNoError(directory.ReadPartition(c.newContext(), selected, func(view *partition.View) error {
 			return view.ScanReadable(c.t.Context(), func(key, value []byte) {
 				exported[string(key)] = string(value)
