@@ -102,6 +102,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The control group](control-group.md)
 - [Sequence numbers are reserved, not derived from the term](sequence-numbers.md)
 - [The cluster version](cluster-version.md)
+- [Cluster version 6](cluster-version-6.md)
 - [The control group's work follows changes](control-cost.md)
 - [An idle node sleeps](idle-nodes.md)
 - [Choosing moves](rebalancing.md)
@@ -129,13 +130,78 @@ Each file records one design decision: the problem, the options with their numbe
 - [Soak test](soak.md)
 - [Testing the data of a release](upgrade-fixture.md)
 - [Test packages run in parallel, under one bound for the machine](parallel-tests.md)
+- [Tests that failed now and then](intermittent-tests.md)
 - [Review of changed tests](test-changes.md)
 - [Assumptions about raft, Pebble and gRPC](upstream-assumptions.md)
 - [Design review](design-review.md)
 
+## Audits
+
+- [Audit: where backups, loads and exports took absence as proof](audit-backup-absence.md)
+- [Audit: names taken for partitions, and absence taken as proof](audit-control-absence.md)
+- [Audit: partition names and cached range tables in the client and in forwarding nodes](audit-range-tables.md)
+
+## Bugs since the fourth release
+
+- [A backup of a range's name never ended](bug-backup-of-range-name.md)
+- [The balancer deleted copies that an operator still needed](bug-balancer-releases-kept-copies.md)
+- [A creation without a group chose one that refuses the name](bug-chosen-group-quarantine.md)
+- [One damaged file made new backups unrestorable, and prune deleted the last good one](bug-damaged-backup-files.md)
+- [A drop deleted the intact ranges of a partly lost partition](bug-drop-of-intact-ranges.md)
+- [Write overload failed a finished export](bug-export-fails-under-write-overload.md)
+- [A finalized group of the example let the third release lead](bug-finalized-host-admits-earlier-release.md)
+- [Rebuilt control records admitted the disks from before a data group's rebuild](bug-forgotten-incarnations.md)
+- [`backup create --full` shared files with a running backup](bug-full-backup-shares-files.md)
+- [A batch that a FencedWriter had given up overwrote a later one](bug-given-up-batch-applied-late.md)
+- [A refused command applied on the example's earlier member](bug-host-logs-refused-command.md)
+- [A move aborted if two change batches had the same content](bug-identical-staged-files.md)
+- [`import` failed until the upgrade was finalized](bug-import-before-finalization.md)
+- [Lists omitted partitions while the control records were old](bug-incomplete-partition-list.md)
+- [Refusals that had an effect, or hid the outcome](bug-indefinite-refusals.md)
+- [A move of one range deleted the only copy of another](bug-kept-copy-of-split-range.md)
+- [One lagging follower kept a backup from copying in full](bug-lagging-follower-blocks-backup.md)
+- [`status` reported a merged range as lost](bug-merged-range-reported-missing.md)
+- [`load` and `import` exited 0 with wrong records](bug-misread-files.md)
+- [A restored range of a dropped partition was joined to its successor](bug-mixed-creations.md)
+- [A MultiGet across ranges returned a later write without an earlier one](bug-multi-get-across-ranges.md)
+- [A MultiGet returned half of a batch after a new creation or a merge](bug-multi-get-at-outdated-boundary.md)
+- [Creating a partition deposed a healthy leader](bug-new-partition-deposes-leader.md)
+- [`status` named no newer kept copy of an upper range](bug-newer-kept-copy-of-upper-range.md)
+- [`accept-restore --all` succeeded beside an empty control group](bug-no-group-waits.md)
+- [`node export` exited 0 with outdated records](bug-node-export-replay.md)
+- [Control disks that were copied during a load denied the loaded partition](bug-outdated-creation.md)
+- [A backup that the writes outran never ended](bug-outrun-backup.md)
+- [`partition show` and `list` gave a wrong digest and key count after splits](bug-provisional-digest-sum.md)
+- [Prune deleted the files of kept backups, and restore took an older one](bug-prune-trusts-absence.md)
+- [A restore quarantined a range that had never moved](bug-quarantined-unmoved-range.md)
+- [An upgrade hid a partition whose name looks like a range's](bug-range-like-names.md)
+- [`member.ReadBack` failed in a host that splits](bug-read-back-after-split.md)
+- [A third rebuild called its own disks replaced](bug-rebuild-id-without-leaders.md)
+- [A recovery at cluster version 4 deleted a copy after an unnoticed rollback](bug-recovery-deletes-rolled-back-copy.md)
+- [A refused merge had already moved its upper range](bug-refused-merge-moves-range.md)
+- [A rebuild trusted the nodes that a registry lists](bug-registry-members.md)
+- [A repeated `move start --request-id` undid a later move](bug-repeated-move-of-split-partition.md)
+- [A repeated restore started from zero after a long sort](bug-restore-expires-during-sort.md)
+- [A resumed node was ready, and current, without its partition](bug-resumed-node-is-ready.md)
+- [A restart deleted the upper range of a repeated split](bug-reused-store-id.md)
+- [New writes hid a revert of running machines](bug-revert-hidden-by-writes.md)
+- [A split reverted the declared atomic prefix](bug-reverted-atomic-prefix.md)
+- [A split lost its upper part in a host without `SupersedingStorage`](bug-split-without-superseding.md)
+- [A call to a merged range stayed at a stalled leader for 17 s](bug-stalled-call-to-merged-range.md)
+- [A follower deleted a range before it had the merged one](bug-store-deleted-before-its-successor.md)
+- [A backlog of uncached changes was never caught up](bug-uncached-changes.md)
+- [A move trusted its exporter's digests](bug-unchecked-chunks.md)
+- [A cluster that started without its volumes formed a new one](bug-unmounted-cluster.md)
+- [Some file copies passed as originals](bug-unrecorded-copies.md)
+- [A valid MultiGet was refused as final after merges](bug-valid-multi-get-refused-after-merges.md)
+- [`partition verify` kept a second copy of the partition](bug-verify-pins-tables.md)
+- [One write ID applied in two ranges](bug-write-id-in-two-ranges.md)
+- [A repeated write needed the control group](bug-write-id-issuer-needs-control-group.md)
+- [A write was sent with position 0](bug-write-with-position-0.md)
+
 ## Bug notes
 
-These are in the repository, and not in the release archive.
+These are about earlier bugs. They are in the repository, and not in the release archive.
 
 - [The client and write IDs](bugs/client.md)
 - [Commands, reports and tests](bugs/commands.md)

@@ -539,4 +539,7 @@ Model-run testers who wrote none of them read each changed test. The verdicts ar
 | The first two tests of recoveries during a finalization start only from version 4 | Slightly weaker, and not restored. |
 | Three simulations of a file that every replica loses require a commit instead of an abort | As strict. A new one covers the abort after a second loss. |
 | The split's fault test has three steps instead of four | As strict. A split no longer declares the prefix. |
-| `fault-test` has two more workers, which read across ranges and create a split partition again | They weaken no check. They do not compare values with acknowledged writes. |
+| `fault-test` has two more workers, which read across ranges and create a split partition again | They weaken no check. They do not compare values with acknowledged writes. A creation cycle and a rebuild of the control group were later made to exclude each other, which nobody else has checked. |
+| The ownership simulation's check of quarantines skipped replayed splits, and the scenarios' `node export` skipped every old copy | Weaker, and restored. |
+| That check exempts a later creation's range after a rebuild has adopted an earlier one | Looser, and not restored. It trusts the product's creation ID instead of the oracle's lineage. |
+| Disk images in tests always have an origin record | Slightly weaker. A new upgrade scenario starts logs without one. |
