@@ -20,3 +20,11 @@ Seed 18 of those shows it, and 8,000 of them found four more ways:
 **What remains.** The successor must have one range that shows its creation. One that was last moved before cluster version 6 does not: `TestKnownIssueOldRecordsJoinCreationsAfterMovesAtClusterVersion5`.
 
 **Tests.** `TestOldRecordsJoinNoRangesOfDifferentCreations`, `TestRandomFaultsAfterARecreation` and `TestSeedsAfterARecreationThatHaveFailed`.
+
+## An inferred creation was stored as a known one
+
+A model-run tester rebuilt the control group without the group that had the lowest range of a partition from cluster version 5, and moved another range. The missing group returned, and the next rebuild quarantined its intact range.
+The first rebuild had taken the lowest ID that it saw for the creation, and the move had stored that as known, above the returning range's ID.
+
+A rebuild now sets `is_creation_unknown` if a partition has a gap and no range that knows its creation, and its moves then carry no creation. Until the next rebuild, such a partition has the limit under "What remains".
+The test is `TestMoveAfterARebuildWithAGapCarriesOnlyAKnownCreationID`.

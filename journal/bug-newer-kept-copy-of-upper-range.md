@@ -11,3 +11,6 @@ The range's owning operation cannot decide that: a repeated split has a later ID
 **Tests.** `TestStatusNamesTheNewerKeptCopyOfAnUpperRange`, `TestMissingUpperRangeNamesTheCopyThatAMoveHasKept`.
 
 **Cost.** After a restore, and while the source keeps its copy, each round of the move reads every such range until it finds an older one.
+
+**After a rebuild.** A model-run tester then lost the control disks too, and restored the group to before the split. The upper range's name had no entry, so the rebuild took the partition for dropped and tracked no kept copy.
+It now also adopts the copy if the destination serves one of its keys from an earlier store: `TestRebuildAdoptsTheKeptCopyOfAnUpperRangeAfterARestoreToBeforeTheSplit`.

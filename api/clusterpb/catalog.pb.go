@@ -897,7 +897,7 @@ type MoveSpec struct {
 	ReversesMoveId uint64 `protobuf:"varint,6,opt,name=reverses_move_id,json=reversesMoveId,proto3" json:"reverses_move_id,omitempty"`
 	// The start of the control group that has allocated the ID; 0 if unknown.
 	OriginStartId uint64 `protobuf:"fixed64,250,opt,name=origin_start_id,json=originStartId,proto3" json:"origin_start_id,omitempty"`
-	// The ID of the partition's creation; 0 if origin_start_id is.
+	// The ID of the partition's creation; 0 if origin_start_id is, or with DirectoryEntry.is_creation_unknown.
 	CreationId    uint64 `protobuf:"varint,690,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

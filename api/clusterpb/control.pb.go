@@ -720,6 +720,8 @@ type DirectoryEntry struct {
 	AtomicPrefixId uint64 `protobuf:"varint,640,opt,name=atomic_prefix_id,json=atomicPrefixId,proto3" json:"atomic_prefix_id,omitempty"`
 	// For a range other than the lowest: the ID of its partition's creation. operation_id is that of its split.
 	PartitionCreationId uint64 `protobuf:"varint,342,opt,name=partition_creation_id,json=partitionCreationId,proto3" json:"partition_creation_id,omitempty"`
+	// For the lowest range: a rebuild has seen neither the creation nor every range, so a missing one can precede operation_id.
+	IsCreationUnknown bool `protobuf:"varint,700,opt,name=is_creation_unknown,json=isCreationUnknown,proto3" json:"is_creation_unknown,omitempty"`
 	// The ID of the unfinished merge of this range into its lower neighbor; 0 if none.
 	MergeId       uint64 `protobuf:"varint,530,opt,name=merge_id,json=mergeId,proto3" json:"merge_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -866,6 +868,13 @@ func (x *DirectoryEntry) GetPartitionCreationId() uint64 {
 		return x.PartitionCreationId
 	}
 	return 0
+}
+
+func (x *DirectoryEntry) GetIsCreationUnknown() bool {
+	if x != nil {
+		return x.IsCreationUnknown
+	}
+	return false
 }
 
 func (x *DirectoryEntry) GetMergeId() uint64 {
@@ -1103,7 +1112,7 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x0ereserved_names\x18\v \x03(\tR\rreservedNames\x12.\n" +
 	"\x13has_checked_entries\x18\f \x01(\bR\x11hasCheckedEntriesB\n" +
 	"\n" +
-	"\b_last_id\"\xd0\x06\n" +
+	"\b_last_id\"\x81\a\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -1120,7 +1129,8 @@ const file_clusterpb_control_proto_rawDesc = "" +
 	"\x06bounds\x18\xd4\x02 \x01(\v2\x19.bulkmover.v1.RangeBoundsR\x06bounds\x12@\n" +
 	"\ratomic_prefix\x18\xd5\x02 \x01(\v2\x1a.bulkmover.v1.AtomicPrefixR\fatomicPrefix\x12)\n" +
 	"\x10atomic_prefix_id\x18\x80\x05 \x01(\x04R\x0eatomicPrefixId\x123\n" +
-	"\x15partition_creation_id\x18\xd6\x02 \x01(\x04R\x13partitionCreationId\x12\x1a\n" +
+	"\x15partition_creation_id\x18\xd6\x02 \x01(\x04R\x13partitionCreationId\x12/\n" +
+	"\x13is_creation_unknown\x18\xbc\x05 \x01(\bR\x11isCreationUnknown\x12\x1a\n" +
 	"\bmerge_id\x18\x92\x04 \x01(\x04R\amergeId\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +

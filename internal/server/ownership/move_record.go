@@ -91,9 +91,10 @@ func (r *Records) NewMoveSpec(record *clusterpb.MoveRecord) *clusterpb.MoveSpec 
 		Id: move.Id, Partition: move.Partition, Destination: r.getAddress(move.DestinationGroup),
 		Options: move.Options, Revision: record.Revision, ReversesMoveId: move.ReversesMoveId,
 	}
-	if creationID := GetCreationID(r.Entries[move.Partition]); creationID < move.Id {
+	lowest := r.Entries[messagepb.ResolvePartitionName(move.Partition, move.Bounds)]
+	if creationID := GetCreationID(r.Entries[move.Partition]); creationID < move.Id && !lowest.GetIsCreationUnknown() {
 		// No store of the partition may precede the ID.
-		spec.CreationId = min(creationID, cmp.Or(r.Entries[messagepb.ResolvePartitionName(move.Partition, move.Bounds)].GetServedOperationId(), creationID))
+		spec.CreationId = min(creationID, cmp.Or(lowest.GetServedOperationId(), creationID))
 	}
 	return spec
 }

@@ -149,7 +149,7 @@ func (p *rebuildPlan) adoptMove(found foundMove, unixMs int64) {
 		progress.State, progress.CutoverMs = stateCompleted, found.CutoverMs
 		progress.SourceDigest, progress.DestinationDigest = found.Summary.FormatDigest(), found.DestinationSummary.FormatDigest()
 		// A tracker would release the kept copy of a partition that only seems to have been dropped.
-		progress.SourceRetained = !found.Finished && (found.hasArrived() || !IsDroppedSince(entry, record.Move))
+		progress.SourceRetained = !found.Finished && (found.hasArrived() || !IsDroppedSince(entry, record.Move) || p.hasOlderPartAtDestination(record.Move))
 		if progress.SourceRetained {
 			p.Report.KeptCopyCount++
 		}
@@ -158,6 +158,19 @@ func (p *rebuildPlan) adoptMove(found foundMove, unixMs int64) {
 		}
 	}
 	p.Moves[spec.Id] = record
+}
+
+// hasOlderPartAtDestination reports whether the destination of move serves one of its keys from an earlier store of the same
+// partition. After a restore to before a split, that range has another name than move.
+func (p *rebuildPlan) hasOlderPartAtDestination(move *messagepb.Move) bool {
+	moved := Claim{Partition: messagepb.ResolvePartitionName(move.Partition, move.Bounds), Bounds: toKeyRange(move.Bounds)}
+	destination := p.survey[move.DestinationGroup]
+	return destination != nil && slices.ContainsFunc(destination.Claims, func(claim Claim) bool {
+		// The OperationID of a split that the group has repeated is later than the move, although its records are not.
+		entry := p.Entries[claim.Name]
+		return cmp.Or(claim.CreationID, claim.OperationID) < move.Id && claim.overlaps(moved) &&
+			entry.GetGroup() == move.DestinationGroup && entry.CompletedMoveId < move.Id
+	})
 }
 
 // adoptGroup completes record, and requires the entries and the moves. A lost group keeps a last_id of 0, so the records

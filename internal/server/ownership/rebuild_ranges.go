@@ -119,7 +119,9 @@ func (p *rebuildPlan) adoptPartition(partition string, owners []candidate) {
 			p.addFinding(messagepb.ControlRebuildReport_Finding_KIND_MISSING_RANGE, entry.Group, entry.Name, entry.Bounds)
 		}
 	}
+	hasGap := false
 	addGap := func(startKey, endKey []byte) {
+		hasGap = true
 		p.lastID++
 		addEntry(&clusterpb.DirectoryEntry{
 			Group: p.selectGroupOfGap(owners), Epoch: 1, Bounds: &messagepb.RangeBounds{StartKey: startKey, EndKey: endKey},
@@ -141,6 +143,7 @@ func (p *rebuildPlan) adoptPartition(partition string, owners []candidate) {
 	if len(endKey) > 0 {
 		addGap(endKey, nil)
 	}
+	p.Entries[partition].IsCreationUnknown = hasGap && !slices.ContainsFunc(owners, func(owner candidate) bool { return owner.IsCreationKnown })
 }
 
 // traceFirstID follows the sources' records back from the operation with id, to the creation or the split that began the
