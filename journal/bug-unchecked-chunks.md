@@ -21,8 +21,8 @@ Repairs use the same session, and get the same check. No log entry changes, so n
 | --- | --- |
 | Check when the `Ingest` command applies | The entry is committed by then, so a wrong chunk can only stop the store. Not built. |
 | Read the whole store back before the cutover | Doubles the time of a move on a disk-bound node, while changes pile up. Not built. |
-| Read each staged file from the disk | Staging writes with direct I/O, so this reads every byte again. It is the fallback, one file at a time, at the rate of paced reads. |
-| **Keep a copy of the download in memory** | Chosen. It uses up to three quarters of the memory for exported chunks, and gives up instead of waiting: two nodes that export to each other could otherwise deadlock. |
+| Read each staged file from the disk | Staging writes with direct I/O, so this reads every byte again. It is the fallback, one file at a time for moves and one for repairs, at the rate of paced reads. |
+| **Keep a copy of the download in memory** | Chosen. It uses up to three quarters of the memory for exported chunks, leaves at least 48 MiB of it, and gives up instead of waiting: two nodes that export to each other could otherwise deadlock. |
 
 The scan takes the CPU slots of exports, yields to requests as they do, and stops during the pacing's pauses. It has no rate of its own, because its download was paced.
 
@@ -38,6 +38,16 @@ The scan takes the CPU slots of exports, yields to requests as they do, and stop
 | `graph` | 0.74 | 1.47 | 0.12, 0.32 |
 
 The check also keeps a chunk of 32 MiB in the window for 10 to 140 ms longer. Whole moves were not timed.
+
+## A regression: the copies blocked exports
+
+A model-run tester found that at `--memory-limit 1GiB`, two incoming moves with a low `--max-rate` stopped a group's outgoing moves and repairs. The copies left a quarter of the
+export memory, 24 MiB, but an export reserves `MaxChunkFileBytes`, 48 MiB. The headroom is now at least that size at every limit, and a copy is released at its next write once less is free.
+
+Rereads also shared one slot. A reread ignores `--max-rate`, but a move's is paced at a lower priority than a repair, which waited behind it. Repairs now have their own slot.
+
+The cost is calculated, not measured: at 1 GiB the copies get 48 MiB instead of 72, so more chunks are reread, and a second reread can hold another 48 MiB outside the budget.
+The tests are `bulk.TestCopiesLeaveMemoryForAnExport` and `bulk.TestRepairDoesNotWaitForTheRereadOfAMove`.
 
 ## What remains
 

@@ -85,11 +85,15 @@ func (c *chunkCheck) verifyRecords(ctx context.Context) error {
 		return nil
 	}
 	if c.content == nil {
+		slot := c.service.moveRereadSlot
+		if c.request.Priority == clusterpb.Priority_PRIORITY_REPAIR {
+			slot = c.service.repairRereadSlot
+		}
 		// Exports can hold all memory until their receivers finish, so a wait for that memory could deadlock two nodes.
-		if err := c.service.rereadSlot.Acquire(ctx, 1); err != nil {
+		if err := slot.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer c.service.rereadSlot.Release(1)
+		defer slot.Release(1)
 		defer c.releaseCopy()
 		if err := c.readStagedFile(ctx); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
+	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // These divide Config.MemoryBytes. More than the maximums would stay unused by the transfers' windows.
@@ -63,9 +64,10 @@ type Service struct {
 	forwarding  *forwardedFiles
 	rateLimits  rateLimits
 	links       links
-	// rereadSlot is held by the one check that has read its chunk from the disk into memory.
-	rereadSlot *semaphore.Weighted
-	// copyHeadroomBytes is the part of the chunks' memory that the copies for checks leave to exports.
+	// A check that reads its chunk from the disk into memory holds one of these. A move's reread is paced at a lower
+	// priority, so repairs have their own slot.
+	moveRereadSlot, repairRereadSlot *semaphore.Weighted
+	// copyHeadroomBytes is the part of the chunks' memory that the copies for checks leave to exports. It admits the largest export.
 	copyHeadroomBytes int64
 	// receiveMemoryBytes is divided among the downloadCount downloads in progress.
 	receiveMemoryBytes int64
@@ -84,7 +86,8 @@ func NewService(config Config) *Service {
 		Exports: exports, config: config, forwarding: newForwardedFiles(exports, chunkBytes-exportBytes),
 		connections:        &connectionPool{network: config.Network, descriptors: config.Descriptors},
 		receiveMemoryBytes: min(receiveMemoryEighths*eighthBytes, maxReceiveMemoryBytes),
-		rereadSlot:         semaphore.NewWeighted(1), copyHeadroomBytes: exportBytes / 4,
+		moveRereadSlot:     semaphore.NewWeighted(1), repairRereadSlot: semaphore.NewWeighted(1),
+		copyHeadroomBytes: max(exportBytes/4, transfer.MaxChunkFileBytes),
 	}
 }
 
