@@ -27,3 +27,8 @@ its merge sources. Both lists are bounded. A store whose list is full counts as 
 **Cost.** During such a repair the node needs space for the old stores too. A follower whose disk is full no longer frees a store whose split or merge it has missed, so it lags until an operator frees space.
 
 **What remains.** A second full repair of a parent replaces its superseded store, even if the upper range's first one has not ended. A full follower can still delete a store that only a full list would have named.
+
+**A full list kept unrelated stores.** A model-run tester dropped a partition while a follower was down, and filled a range of another one that had 8 ancestors. The follower kept the dropped store for that range's repair, which waited for the space.
+A snapshot now removes a store at once if its record in the follower's previous catalog names another partition. Another nonzero `creation_id`, which a split copies, also suffices unless the list of merge sources is incomplete.
+Tests: `TestFollowerKeepsAnOmittedAncestorButNoStoreOfAnotherPartition`, `TestIncompleteMergeHistoryExcludesOnlyOtherPartitions`.
+The store still stays if the follower stops between the snapshot and the deletion, if the snapshot is not known to continue its history, or if it applies the drop of a split partition from the log before its store has applied that split.

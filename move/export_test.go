@@ -38,7 +38,7 @@ func (r *Replica) RestoreCopies(lastIndexes map[uint64]uint64) {
 	r.catalogMutex.Lock()
 	defer r.catalogMutex.Unlock()
 	r.catalog, r.appliedIndex = restored, catalogIndex
-	r.restoreCopies(lastIndexes, true)
+	r.restoreCopies(restored, lastIndexes, true)
 }
 
 func (r *Replica) MarkRunning()                           { r.isRunning.Store(true) }

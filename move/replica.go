@@ -276,9 +276,10 @@ func (r *Replica) Restore(restored *catalog.Catalog, index uint64) {
 	previous := restored.ClassifyPosition(r.appliedIndex, r.catalog.GetLastTerm(), index)
 	// Before Run, a snapshot is from the member's own log, which its stores have followed.
 	isNewLog := r.isRunning.Load() && restored.GetLastTerm() != 0 && (r.appliedIndex == 0 || previous != catalog.PositionConfirmed)
+	replaced := r.catalog
 	r.catalog, r.appliedIndex, r.lastNonWriteIndex = restored, index, index
 	r.config.ActiveVersion.Raise(restored.GetClusterVersion())
-	r.restoreCopies(restored.GetLastIndexes(), previous == catalog.PositionConfirmed)
+	r.restoreCopies(replaced, restored.GetLastIndexes(), previous == catalog.PositionConfirmed)
 	if isNewLog {
 		for _, existing := range r.ListCopies() {
 			existing.hasNewLog.Store(true)

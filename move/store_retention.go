@@ -1,6 +1,9 @@
 package move
 
-import "github.com/porchester-graph/bulkmover/move/catalog"
+import (
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/move/catalog"
+)
 
 // A replica deletes a store, or a superseded one, only once its own copy of each catalog.Successor holds the records that it
 // takes from that store, durably and verified. Until then the files stay without a StoreReplica, for an export from this disk.
@@ -16,8 +19,14 @@ func (r *Replica) applyRemoval(id uint64) {
 // hasPendingSuccessor reports whether this replica may have records only in files of store id that have applied appliedIndex.
 // An appliedIndex of 0 is unknown.
 func (r *Replica) hasPendingSuccessor(current *catalog.Catalog, id, appliedIndex uint64) bool {
+	return r.hasPendingSuccessorOfRecord(current, id, nil, appliedIndex)
+}
+
+// hasPendingSuccessorOfRecord also takes the last known record of store id, or nil.
+func (r *Replica) hasPendingSuccessorOfRecord(current *catalog.Catalog, id uint64, record *clusterpb.StoreRecord, appliedIndex uint64) bool {
 	for successor := range current.IterateSuccessors(id) {
-		if successor.Index > appliedIndex && r.GetCopy(successor.StoreID).getIntactIndex() < successor.Index {
+		if successor.Index > appliedIndex && !current.IsUnrelated(successor, record) &&
+			r.GetCopy(successor.StoreID).getIntactIndex() < successor.Index {
 			return true
 		}
 	}

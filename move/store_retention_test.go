@@ -281,3 +281,35 @@ func TestReplayedSplitMayHaveTheIDOfItsLowerStore(t *testing.T) {
 	log.appendWrites("bj")
 	log.replayOn(t, newLargeMemoryFS())
 }
+
+// The only remaining range has more ancestors than its record names, and the follower's store of "a" is an omitted one.
+func TestFollowerKeepsAnOmittedAncestorButNoStoreOfAnotherPartition(t *testing.T) {
+	t.Parallel()
+	const unrelatedID = testStoreID + 20
+	log, fs := newSplitLog(), newLargeMemoryFS()
+	log.appendWrites("az")
+	log.appendCommand(&clusterpb.Command{Kind: &clusterpb.Command_CreatePartition{
+		CreatePartition: &clusterpb.CreatePartition{Partition: "unrelated", Id: unrelatedID},
+	}})
+	replica, closeReplica := openReplica(t, fs, "/data")
+	defer closeReplica()
+	log.applyTo(t, replica, fs)
+	requireNoError(t, replica.Flush(t.Context(), log.getLastIndex(), log.buildSnapshot(t).GetLastIndexes()))
+	hasStore := func(id uint64) bool { return slices.Contains(listStoreDirectories(t, fs), strconv.FormatUint(id, 10)) }
+	if !hasStore(unrelatedID) {
+		t.Fatalf("store %d has no directory before the snapshot", unrelatedID)
+	}
+	for key := range strings.SplitSeq("bcdefghij", "") {
+		log.appendSplit(key)
+	}
+	for _, name := range append([]string{"unrelated"}, log.names[:len(log.names)-1]...) {
+		log.appendCommand(&clusterpb.Command{Kind: &clusterpb.Command_DropPartition{
+			DropPartition: &clusterpb.DropPartition{Partition: name, Id: unrelatedID + 1},
+		}})
+	}
+	replica.Restore(log.buildSnapshot(t), log.getLastIndex())
+	replica.WaitForDeletions()
+	if !hasStore(testStoreID) || hasStore(unrelatedID) {
+		t.Errorf("the disk has the stores %v; expected %d, and not %d", listStoreDirectories(t, fs), testStoreID, unrelatedID)
+	}
+}

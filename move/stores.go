@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 	"github.com/porchester-graph/bulkmover/move/storemachine"
@@ -82,7 +83,8 @@ func (r *Replica) installCopy(started *StoreReplica) *StoreReplica {
 
 // restoreCopies makes the copies match a catalog snapshot, given the last index of each of its stores. Unless the
 // snapshot is known to continue the catalog's history, each copy forgets its queue and checks its store again.
-func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64, isSameHistory bool) {
+// replaced is the catalog before the snapshot.
+func (r *Replica) restoreCopies(replaced *catalog.Catalog, lastIndexes map[uint64]uint64, isSameHistory bool) {
 	for id, lastIndex := range lastIndexes {
 		if isSameHistory {
 			r.getOrStartCopy(id, lastIndex).skipMissedCommands(lastIndex)
@@ -93,7 +95,11 @@ func (r *Replica) restoreCopies(lastIndexes map[uint64]uint64, isSameHistory boo
 	}
 	for _, existing := range r.ListCopies() {
 		if _, isKept := lastIndexes[existing.id]; !isKept {
-			r.stopCopy(existing.id, r.hasPendingSuccessor(r.catalog, existing.id, 0))
+			var record *clusterpb.StoreRecord
+			if isSameHistory {
+				record = replaced.GetStore(existing.id)
+			}
+			r.stopCopy(existing.id, r.hasPendingSuccessorOfRecord(r.catalog, existing.id, record, 0))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/api/messagepb"
 )
 
 // A successor of a store is another one to which splits or merges have given some of its records. The catalog knows the
@@ -58,6 +59,27 @@ func (c *Catalog) IterateSuccessors(id uint64) iter.Seq[Successor] {
 			}
 		}
 	}
+}
+
+// IsUnrelated reports whether successor cannot have records of the store with record, which may be nil. No split or merge
+// involves two partitions. A split also copies the creation_id, so an ancestor that the successor does not name has the same one.
+// A creation_id of 0 is unknown.
+func (c *Catalog) IsUnrelated(successor Successor, record *clusterpb.StoreRecord) bool {
+	if record == nil || successor.IsCertain {
+		return false
+	}
+	candidate := c.state.Stores[successor.StoreID]
+	name, candidateName := findPartitionName(record), findPartitionName(candidate)
+	return name != "" && candidateName != "" && name != candidateName ||
+		!candidate.Merges.GetIsIncomplete() && min(candidate.CreationId, record.CreationId) != 0 && candidate.CreationId != record.CreationId
+}
+
+// findPartitionName returns the partition of store, or "" if the form of its range's name does not match its start key.
+func findPartitionName(store *clusterpb.StoreRecord) string {
+	if messagepb.IsRangeName(store.Partition) != (len(store.Range.GetBounds().GetStartKey()) > 0) {
+		return ""
+	}
+	return messagepb.GetPartitionName(store.Partition)
 }
 
 // findSuccessionIndex returns the Successor.Index of store, or 0 if its record does not name store id.
