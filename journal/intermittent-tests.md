@@ -9,6 +9,7 @@ Each failure that was seen between commits `d82e904a` and the fixes for cluster 
 | `TestRateYieldsToRareStalls` | The guard let a ratio of 2.31 pass, in about 1 run of 120. | None to the test. Commit `23a18431` has a stricter guard. | 600 of 600, with ratios of 1.07 to 1.15 |
 | `TestMoveAbortsIfDamageStopsEveryReplicaBeforeTheCutover` | Each new source leader restarted the minute before the abort. | Since `23a18431` the blocked replicas count it. | 100 of 100 |
 | `TestSlowerLeaderHandsOver`, `TestLeaderWithSlowSyncsAndBlockedStandardErrorHandsOver` | Steal time, in earlier runs | None | 100 of 100 each, on 16 cores, with little steal time |
+| `TestMovesUnderRandomFaults` | Scheduling delays, in earlier runs | Two more workers | 12 of 12, and 21 of 21 after their last change; not run 100 times |
 | `TestDeadNodeRebootAndZoneOutageNeedNoOperator` | [A status that outlived the outage](spares.md#a-status-that-outlived-the-outage) | None since | 40 of 40 |
 | `TestLifecycleSurvivesEachFaultAtEachStep` | A new background step, the release of a dropped partition's kept copy, fell inside the counted steps in 114 of 300 runs. A duplicate registry update was the wrong first guess. | The test waits for the release, and injects faults into 22 steps instead of 20. | 600 of 600 counts were 22; 20 of 20 with the race detector |
 | `TestDropKeepsIntactRangesWhileAnotherGroupDoesNotAnswer` | The fake move gave its destination no bounds, so the next poll found two owners and quarantined a range. A sleep of 5 s made it fail. | The fake move passes the bounds. | It passes with that sleep. |

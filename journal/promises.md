@@ -738,3 +738,12 @@ Its exemption of direct requests was right: in the run without faults, every suc
 
 The p99 (4), disk amplification (6), S3, TLS, several machines, overload, zones, drains, the rebuild of a data group, the previous release's client, and the quality of the balancer's decisions.
 In a split partition, the order across prefixes is not checked, and an extra write shows only if a read sees its effect.
+
+## With merges, spares and the fixes for cluster version 6
+
+A model-run tester extended the checker with merges, the balancer, spares, TLS and groups of five, and ran it with the record cache on. It omits rates, latency, `import`, `load`, roles, upgrades and rebuilds.
+
+| Commit | Requests | Faults | Result |
+| --- | --- | --- | --- |
+| bc57c64a | 2.49 million, in 18 runs | 964 | No lost write and no stale read. Directed runs with idle clients found four bugs, all fixed since; one returned [half of a batch](bug-multi-get-at-outdated-boundary.md). |
+| 0e3dd585 | 388,164, in one run | 17 | Every check passed. Two writes ended with an unknown outcome in merged partitions, which is a known issue. |
