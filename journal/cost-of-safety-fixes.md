@@ -26,4 +26,17 @@ bulkmover bench --profile reference --shape blobs --size 3GB --other-size 500MB 
 | bc57c64a | 203, 204, 214 | 1.74, 1.44, 1.52 | 2.18, 1.51, 1.58 | 45, 39, 40 |
 | 6d987e38 | 223, 213, 225 | 1.42, 1.47, 1.45 | 1.49, 1.63, 1.49 | 34, 31, 37 |
 
-No cost shows where the disk is the limit. Why the later commit is faster was not traced. Small records, shared moves and the `fast` profile, where the CPU matters more, were not compared.
+No cost shows where the disk is the limit. Why the later commit is faster was not traced. With small records, the check takes more CPU time:
+
+```sh
+bulkmover bench --profile reference --shape edges --size 1GB --other-size 100MB --warmup 3s --baseline 4s --after 0s \
+  --settle-timeout 4s --cleanup-timeout 0s --dir /dev/shm
+```
+
+| Commit | MB/s | Worst ratio | Write gap, ms |
+| --- | --- | --- | --- |
+| bc57c64a | 229, 257, 223 | 1.54, 1.71, 1.74 | 31, 35, 38 |
+| 7e89567c | 179, 210, 199 | 1.89, **2.60**, 1.72 | 37, 40, 33 |
+
+The median rate fell by 13%, and one run exceeded 2x. The check is the probable cause, but was not measured by itself. It stays, because it is what makes a move byte-identical.
+Shared moves and the `fast` profile were not compared.
