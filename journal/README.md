@@ -150,6 +150,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A drop deleted the intact ranges of a partly lost partition](bug-drop-of-intact-ranges.md)
 - [Write overload failed a finished export](bug-export-fails-under-write-overload.md)
 - [A finalized group of the example let the third release lead](bug-finalized-host-admits-earlier-release.md)
+- [A follower's log stayed over its cap after a catch-up](bug-follower-log-over-cap.md)
 - [Rebuilt control records admitted the disks from before a data group's rebuild](bug-forgotten-incarnations.md)
 - [`backup create --full` shared files with a running backup](bug-full-backup-shares-files.md)
 - [A batch that a FencedWriter had given up overwrote a later one](bug-given-up-batch-applied-late.md)

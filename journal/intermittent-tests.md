@@ -14,6 +14,7 @@ Each failure that was seen between commits `d82e904a` and the fixes for cluster 
 | `TestLifecycleSurvivesEachFaultAtEachStep` | A new background step, the release of a dropped partition's kept copy, fell inside the counted steps in 114 of 300 runs. A duplicate registry update was the wrong first guess. | The test waits for the release, and injects faults into 22 steps instead of 20. | 600 of 600 counts were 22; 20 of 20 with the race detector |
 | `TestDropKeepsIntactRangesWhileAnotherGroupDoesNotAnswer` | The fake move gave its destination no bounds, so the next poll found two owners and quarantined a range. A sleep of 5 s made it fail. | The fake move passes the bounds. | It passes with that sleep. |
 | `TestTwoGroupsSwapPartitions`, with the race detector | Change batches took over 1 s at a load average of 150, so the move rightly waited with its cutover. Such a cluster needs several times the cores of its test slot. | `.ci/run` runs those scenarios beside no other step. The test is unchanged. | The step takes 38 s instead of 468. |
+| `TestMoveSurvivesAnOutageBesideALaggingReplica` | [A follower's log stayed over its cap](bug-follower-log-over-cap.md). Seen once. | The product is fixed. The test is unchanged. | |
 | The upgrade test of the documented commands | A restore's renewal at a leader of the fourth release lost its group. | Fixed in the product (`426b080d`). | 20 of 20 |
 | A scenario's node, with "address already in use" | Seen once. Scripts on the same machine drew from the same ports without the tests' reservation, which is the probable cause. | None | |
 

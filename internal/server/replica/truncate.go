@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/internal/base/notify"
 	"github.com/porchester-graph/bulkmover/move/catalog"
 )
@@ -142,7 +143,11 @@ func (t *truncator) captureIfDue() error {
 	interval := captureInterval
 	// The leader refuses writes at its own cap, and may need this replica's flush to truncate.
 	peerLogBytes := max(r.peerLogBytes.Load(), r.peers.getLogBytes(r.GetLeadership().NodeID))
-	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || peerLogBytes > LogCapFactor/2*r.config.LogRetentionBytes {
+	// A follower that has just caught up can have one point for its whole log, after this replica's latest flush.
+	isPeerOverCap := slices.ContainsFunc(r.peers.getMembers(), func(member *clusterpb.Member) bool {
+		return r.peers.getLogBytes(member.NodeId) >= LogCapFactor*r.config.LogRetentionBytes
+	})
+	if r.log.GetSizeBytes() > r.config.LogRetentionBytes || peerLogBytes > LogCapFactor/2*r.config.LogRetentionBytes || isPeerOverCap {
 		interval = overRetentionCaptureInterval
 	}
 	if newBytes == 0 || newBytes < r.config.LogRetentionBytes/2 && time.Since(t.latest.capturedAt) < interval {

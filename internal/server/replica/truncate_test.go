@@ -186,3 +186,17 @@ func TestFollowerFlushesForALeaderNearItsLogCap(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaFlushesForAFollowerOverItsLogCap(t *testing.T) {
+	r, _ := newTestReplica(t, newVoters(3))
+	r.config.LogRetentionBytes = 1 << 20
+	r.leadership.Store(&Leadership{NodeID: 1, Term: 2, IsLeader: true})
+	r.appliedBytes++
+	for logBytes, expectedCount := range map[uint64]int{LogCapFactor<<20 - 1: 0, LogCapFactor << 20: 1} {
+		setPeerStatus(r, 3, &clusterpb.ReplicaStatus{Node: &bulkmoverpb.NodeStatus{LogBytes: logBytes}})
+		truncator := &truncator{replica: r, latest: truncationPoint{capturedAt: time.Now().Add(-overRetentionCaptureInterval)}}
+		if requireNoError(t, truncator.captureIfDue()); len(truncator.points) != expectedCount {
+			t.Errorf("beside a follower's log of %d bytes there are %d truncation points; expected %d", logBytes, len(truncator.points), expectedCount)
+		}
+	}
+}
