@@ -190,6 +190,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A split lost its upper part in a host without `SupersedingStorage`](bug-split-without-superseding.md)
 - [A call to a merged range stayed at a stalled leader for 17 s](bug-stalled-call-to-merged-range.md)
 - [A follower deleted a range before it had the merged one](bug-store-deleted-before-its-successor.md)
+- [A move started at the rate of the previous read-back](bug-read-back-raises-limit.md)
 - [A backlog of uncached changes was never caught up](bug-uncached-changes.md)
 - [A move trusted its exporter's digests](bug-unchecked-chunks.md)
 - [A cluster that started without its volumes formed a new one](bug-unmounted-cluster.md)

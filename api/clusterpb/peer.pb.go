@@ -544,11 +544,15 @@ type PacingReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's recent bulk work, on its busiest device.
 	UsedBytesPerSecond float64 `protobuf:"fixed64,1,opt,name=used_bytes_per_second,json=usedBytesPerSecond,proto3" json:"used_bytes_per_second,omitempty"`
+	// The part of used_bytes_per_second that exceeds the use of either direction of the sender's link.
+	LocalBytesPerSecond float64 `protobuf:"fixed64,11,opt,name=local_bytes_per_second,json=localBytesPerSecond,proto3" json:"local_bytes_per_second,omitempty"`
 	// The device or signal that limits the sender's bulk work; empty if none does.
 	Limit string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The leader's limit on every member, which is 0 if there is none, and the signal that sets it.
 	GroupBytesPerSecond float64 `protobuf:"fixed64,6,opt,name=group_bytes_per_second,json=groupBytesPerSecond,proto3" json:"group_bytes_per_second,omitempty"`
 	GroupSignal         string  `protobuf:"bytes,7,opt,name=group_signal,json=groupSignal,proto3" json:"group_signal,omitempty"`
+	// Replaces group_bytes_per_second for a member's disk, if it is higher.
+	GroupDiskBytesPerSecond float64 `protobuf:"fixed64,12,opt,name=group_disk_bytes_per_second,json=groupDiskBytesPerSecond,proto3" json:"group_disk_bytes_per_second,omitempty"`
 	// The next or current pause of every member, in ticks of the leader's clock.
 	PauseStartTick int64 `protobuf:"varint,8,opt,name=pause_start_tick,json=pauseStartTick,proto3" json:"pause_start_tick,omitempty"`
 	PauseTickCount int64 `protobuf:"varint,9,opt,name=pause_tick_count,json=pauseTickCount,proto3" json:"pause_tick_count,omitempty"`
@@ -597,6 +601,13 @@ func (x *PacingReport) GetUsedBytesPerSecond() float64 {
 	return 0
 }
 
+func (x *PacingReport) GetLocalBytesPerSecond() float64 {
+	if x != nil {
+		return x.LocalBytesPerSecond
+	}
+	return 0
+}
+
 func (x *PacingReport) GetLimit() string {
 	if x != nil {
 		return x.Limit
@@ -616,6 +627,13 @@ func (x *PacingReport) GetGroupSignal() string {
 		return x.GroupSignal
 	}
 	return ""
+}
+
+func (x *PacingReport) GetGroupDiskBytesPerSecond() float64 {
+	if x != nil {
+		return x.GroupDiskBytesPerSecond
+	}
+	return 0
 }
 
 func (x *PacingReport) GetPauseStartTick() int64 {
@@ -3067,12 +3085,14 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x17AcknowledgedStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.bulkmover.cluster.v1.AcknowledgedStateR\x05value:\x028\x01B\x11\n" +
-	"\x0f_rollback_index\"\xe0\x02\n" +
+	"\x0f_rollback_index\"\xd3\x03\n" +
 	"\fPacingReport\x121\n" +
-	"\x15used_bytes_per_second\x18\x01 \x01(\x01R\x12usedBytesPerSecond\x12\x14\n" +
+	"\x15used_bytes_per_second\x18\x01 \x01(\x01R\x12usedBytesPerSecond\x123\n" +
+	"\x16local_bytes_per_second\x18\v \x01(\x01R\x13localBytesPerSecond\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x123\n" +
 	"\x16group_bytes_per_second\x18\x06 \x01(\x01R\x13groupBytesPerSecond\x12!\n" +
-	"\fgroup_signal\x18\a \x01(\tR\vgroupSignal\x12(\n" +
+	"\fgroup_signal\x18\a \x01(\tR\vgroupSignal\x12<\n" +
+	"\x1bgroup_disk_bytes_per_second\x18\f \x01(\x01R\x17groupDiskBytesPerSecond\x12(\n" +
 	"\x10pause_start_tick\x18\b \x01(\x03R\x0epauseStartTick\x12(\n" +
 	"\x10pause_tick_count\x18\t \x01(\x03R\x0epauseTickCount\x12)\n" +
 	"\x10unix_nanoseconds\x18\n" +

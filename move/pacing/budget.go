@@ -189,6 +189,7 @@ func (b *Budget) ObservePeer(nodeID uint64, isLeader bool, report *clusterpb.Pac
 
 func copyGroupDecision(destination, source *clusterpb.PacingReport) {
 	destination.GroupBytesPerSecond, destination.GroupSignal = source.GetGroupBytesPerSecond(), source.GetGroupSignal()
+	destination.GroupDiskBytesPerSecond = source.GetGroupDiskBytesPerSecond()
 	destination.PauseStartTick, destination.PauseTickCount = source.GetPauseStartTick(), source.GetPauseTickCount()
 	destination.TimeScale = source.GetTimeScale()
 }
@@ -267,20 +268,25 @@ func getPause(report *clusterpb.PacingReport) pause {
 	return pause{report.PauseStartTick, report.PauseTickCount}
 }
 
-// getGroupLimit returns the guard's limit in bytes per second, or +Inf.
-func getGroupLimit(report *clusterpb.PacingReport) float64 {
-	if report.GroupBytesPerSecond > 0 {
-		return max(report.GroupBytesPerSecond, minBytesPerSecond)
+func (b *Budget) isLink(d *device) bool { return d == b.sends || d == b.receives }
+
+// getGroupLimit returns the guard's limit on d in bytes per second, or +Inf.
+func (b *Budget) getGroupLimit(d *device) float64 {
+	limit := b.report.GroupBytesPerSecond
+	if !(limit > 0) {
+		return math.Inf(1)
 	}
-	return math.Inf(1)
+	if !b.isLink(d) && b.report.GroupDiskBytesPerSecond > limit {
+		limit = b.report.GroupDiskBytesPerSecond
+	}
+	return max(limit, minBytesPerSecond)
 }
 
 // applyLimits sets the rate and the block size of each bucket.
 func (b *Budget) applyLimits() {
-	groupLimit := getGroupLimit(b.report)
 	b.timeScale.setFactor(b.report.TimeScale)
 	for _, d := range b.listDevices() {
-		limit, duration := d.capacity.limit, b.ScaleDuration(d.capacity.blockDuration)
+		limit, groupLimit, duration := d.capacity.limit, b.getGroupLimit(d), b.ScaleDuration(d.capacity.blockDuration)
 		switch d {
 		case b.writes:
 			duration = max(duration, time.Duration(soleWriteShare*float64(b.disk.getSoleWriteTime())))
@@ -298,18 +304,23 @@ func (b *Budget) applyLimits() {
 func (b *Budget) endTick(now time.Time, tick int64) {
 	report := &clusterpb.PacingReport{}
 	seconds := max(b.sampleStartedAt.Sub(b.tickStartedAt), sampleDuration).Seconds()
+	linkUsage, isGuarded := 0.0, false
 	for _, d := range b.listDevices() {
 		usage := d.tickBytes / seconds
+		if isGuarded = isGuarded || usage > limitingShare*b.getGroupLimit(d); b.isLink(d) {
+			linkUsage = max(linkUsage, usage)
+		}
 		if report.UsedBytesPerSecond = max(report.UsedBytesPerSecond, usage); d.capacity.measured > 0 && usage > limitingShare*d.capacity.limit {
 			report.Limit = d.name
 		}
 		d.tickBytes = 0
 	}
-	if report.UsedBytesPerSecond > limitingShare*getGroupLimit(b.report) {
+	if report.LocalBytesPerSecond = report.UsedBytesPerSecond - linkUsage; isGuarded {
 		report.Limit = b.report.GroupSignal
 	}
 	if getPause(b.report).containsTick(b.tick) {
-		report.UsedBytesPerSecond, report.Limit = b.report.UsedBytesPerSecond, b.report.Limit
+		report.UsedBytesPerSecond, report.LocalBytesPerSecond = b.report.UsedBytesPerSecond, b.report.LocalBytesPerSecond
+		report.Limit = b.report.Limit
 	}
 	b.decideForGroup(now, tick, report)
 	b.tick, b.tickStartedAt, b.report = tick, b.sampleStartedAt, report
@@ -325,24 +336,30 @@ func (b *Budget) logLimits() {
 		"receive_mb", int(b.receives.capacity.limit/1e6), "time_scale", math.Round(10*b.report.TimeScale)/10)
 }
 
+// addMember takes a report, which may be nil.
+func (u *groupUsage) addMember(report *clusterpb.PacingReport) {
+	u.usage = max(u.usage, report.GetUsedBytesPerSecond())
+	u.linkUsage = max(u.linkUsage, report.GetUsedBytesPerSecond()-report.GetLocalBytesPerSecond())
+}
+
 // decideForGroup sets the group's limit and pause in report: the leader's, or else those of this node's guard.
 func (b *Budget) decideForGroup(now time.Time, tick int64, report *clusterpb.PacingReport) {
 	b.latencyMutex.Lock()
 	input := b.input
 	b.input = guardInput{}
 	b.latencyMutex.Unlock()
-	input.tick, input.usage = tick, report.UsedBytesPerSecond
+	input.tick = tick
+	input.addMember(report)
 	maps.DeleteFunc(b.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receivedAt) > reportLifetime })
 	var leader *peerReport
 	for _, peer := range b.peers {
-		if input.usage = max(input.usage, peer.GetUsedBytesPerSecond()); peer.isLeader &&
-			(leader == nil || peer.receivedAt.After(leader.receivedAt)) {
+		if input.addMember(peer.PacingReport); peer.isLeader && (leader == nil || peer.receivedAt.After(leader.receivedAt)) {
 			leader = &peer
 		}
 	}
 	if leader != nil {
 		copyGroupDecision(report, leader.PacingReport)
-		b.guard.followLeader(report.GroupBytesPerSecond, input.usage)
+		b.guard.followLeader(report.GroupBytesPerSecond, input.groupUsage)
 		return
 	}
 	measuredPause := b.guard.scheduled
@@ -351,7 +368,7 @@ func (b *Budget) decideForGroup(now time.Time, tick int64, report *clusterpb.Pac
 			"read_limit_mb", int(b.guard.signals[ReadLatency].getLimit()/1e6), "write_limit_mb", int(b.guard.signals[WriteLatency].getLimit()/1e6))
 	}
 	if limit, signal := b.guard.getLimit(); !math.IsInf(limit, 1) {
-		report.GroupBytesPerSecond, report.GroupSignal = limit, signal.String()
+		report.GroupBytesPerSecond, report.GroupDiskBytesPerSecond, report.GroupSignal = b.guard.linkLimit, limit, signal.String()
 	}
 	report.TimeScale = b.guard.selectTimeScale(b.report.TimeScale)
 	report.PauseStartTick, report.PauseTickCount = b.guard.scheduled.startTick, b.guard.scheduled.tickCount

@@ -70,6 +70,11 @@ func newDelayGuard(limit float64) delayGuard {
 	return delayGuard{limit: limit, chance: 1, searchGrowth: maxSearchGrowth}
 }
 
+// capLimit discards what other work has shown about the rates above limit, in bytes per second.
+func (g *delayGuard) capLimit(limit float64) {
+	g.limit, g.harmlessRate = min(g.limit, limit), min(g.harmlessRate, limit)
+}
+
 func (g *delayGuard) countConsecutiveSlowWindows() int { return bits.TrailingZeros8(^g.slowWindows) }
 
 func (g *delayGuard) isHarmContinuous() bool {

@@ -25,14 +25,18 @@ const (
 	usageWeight = 0.3
 	// New bulk work starts at sustainedHeadroom times the highest rate that the previous work sustained.
 	sustainedHeadroom, sustainedWeight = 1.15, 0.1
+	// Bulk work is local while the links carry less than minLinkShare of both its usage and their limit.
+	minLinkShare = 0.5
 )
+
+// groupUsage has the highest bytes per second of any member: usage on any device, and linkUsage on its link.
+type groupUsage struct{ usage, linkUsage float64 }
 
 // guardInput describes the tick that has just ended.
 type guardInput struct {
 	// tick is the one that begins.
 	tick int64
-	// usage is the highest of any member and device, in bytes per second.
-	usage float64
+	groupUsage
 	// requests have ended in the tick. Those that began within the scheduled pause are in pausedRequests instead.
 	requests, pausedRequests [signalCount]histogram.Histogram
 }
@@ -58,20 +62,34 @@ type guard struct {
 	// meanUsage and longUsage are moving averages over about 3 and 10 windows. sustained is the highest longUsage
 	// of the latest work. All are in bytes per second.
 	meanUsage, longUsage, sustained float64
+	// isLocal is true while the bulk work hardly uses the links, as a read-back does. Its rate says nothing about a
+	// transfer's, so it changes neither longUsage nor sustained, and does not raise linkLimit.
+	isLocal bool
+	// linkLimit applies to the members' links, in bytes per second. It is at most the signals' limit.
+	linkLimit float64
 }
 
 // newGuard returns a guard whose next bulk work starts at limit bytes per second, or more.
 func newGuard(limit float64) *guard {
 	g := &guard{idleTicks: idleTickCount, pauseCredit: maxPauseCredit, sustained: limit / sustainedHeadroom}
-	for signal := range g.signals {
-		g.signals[signal].restart(max(limit, startBytesPerSecond))
-	}
+	g.restartSignals(max(limit, startBytesPerSecond))
 	return g
 }
 
-// followLeader replaces step while another member leads. If this one leads next, it continues from the same limit,
-// which is 0 for none. Both arguments are in bytes per second.
-func (g *guard) followLeader(limit, usage float64) {
+func (g *guard) restartSignals(limit float64) {
+	for signal := range g.signals {
+		g.signals[signal].restart(limit)
+	}
+	g.linkLimit = limit
+}
+
+func (g *guard) isWorkLocal(used groupUsage) bool {
+	return used.linkUsage < minLinkShare*min(used.usage, g.linkLimit)
+}
+
+// followLeader replaces step while another member leads. If this one leads next, it continues from the leader's
+// limit on the links, which is in bytes per second, and 0 for none.
+func (g *guard) followLeader(limit float64, used groupUsage) {
 	previous := *g
 	if limit == 0 {
 		*g = *newGuard(previous.getStartLimit())
@@ -79,9 +97,11 @@ func (g *guard) followLeader(limit, usage float64) {
 		*g = *newGuard(limit)
 		g.windowTicks, g.sustained = 1, previous.sustained
 	}
-	if g.idleTicks = previous.idleTicks + 1; usage > busyBytesPerSecond {
-		g.idleTicks, g.longUsage = 0, previous.longUsage+sustainedWeight*(usage-previous.longUsage)
-		g.sustained = max(g.sustained, g.longUsage)
+	if g.idleTicks = previous.idleTicks + 1; used.usage > busyBytesPerSecond {
+		if g.idleTicks = 0; !g.isWorkLocal(used) {
+			g.longUsage = previous.longUsage + sustainedWeight*(used.usage-previous.longUsage)
+			g.sustained = max(g.sustained, g.longUsage)
+		}
 	}
 }
 
@@ -98,8 +118,7 @@ func (g *guard) getLimit() (bytesPerSecond float64, signal Signal) {
 
 // getStartLimit returns the bytes per second at which the next bulk work would start.
 func (g *guard) getStartLimit() float64 {
-	limit := min(g.signals[ReadLatency].getLimit(), g.signals[WriteLatency].getLimit())
-	return max(min(limit, sustainedHeadroom*g.sustained), startBytesPerSecond)
+	return max(min(g.linkLimit, sustainedHeadroom*g.sustained), startBytesPerSecond)
 }
 
 func (g *guard) step(input *guardInput) {
@@ -110,13 +129,17 @@ func (g *guard) step(input *guardInput) {
 	}
 	limit, _ := g.getLimit()
 	if g.idleTicks++; input.usage > min(busyBytesPerSecond, limit/2) {
+		wasLocal := g.isLocal
+		if g.isLocal = g.isWorkLocal(input.groupUsage); wasLocal && !g.isLocal {
+			for signal := range g.signals {
+				g.signals[signal].delays.capLimit(g.linkLimit)
+			}
+			g.windowUsage, g.meanUsage = 0, min(g.meanUsage, g.linkLimit)
+		}
 		g.idleTicks, g.windowUsage = 0, max(g.windowUsage, input.usage)
 	}
 	if g.idleTicks == idleTickCount {
-		startLimit := g.getStartLimit()
-		for signal := range g.signals {
-			g.signals[signal].restart(startLimit)
-		}
+		g.restartSignals(g.getStartLimit())
 		g.meanUsage, g.longUsage = 0, 0
 	}
 	if g.trafficTickCount++; g.trafficTickCount >= maxWindowTicks && g.scheduled == (pause{}) {
@@ -125,6 +148,9 @@ func (g *guard) step(input *guardInput) {
 	if input.tick%max(g.windowTicks, 1) == 0 {
 		g.endWindow(input.tick)
 		g.window, g.windowUsage = [signalCount]histogram.Histogram{}, 0
+	}
+	if limit = min(g.signals[ReadLatency].getLimit(), g.signals[WriteLatency].getLimit()); !g.isLocal || limit < g.linkLimit {
+		g.linkLimit = limit
 	}
 }
 
@@ -157,11 +183,16 @@ func (g *guard) endWindow(tick int64) {
 
 func (g *guard) addBusyWindow(tick int64) {
 	if g.meanUsage == 0 {
-		g.meanUsage, g.sustained = g.windowUsage, 0
+		g.meanUsage = g.windowUsage
 	}
 	g.meanUsage += usageWeight * (g.windowUsage - g.meanUsage)
-	g.longUsage += sustainedWeight * (g.windowUsage - g.longUsage)
-	g.sustained = max(g.sustained, g.longUsage)
+	if !g.isLocal {
+		if g.longUsage == 0 {
+			g.sustained = 0
+		}
+		g.longUsage += sustainedWeight * (g.windowUsage - g.longUsage)
+		g.sustained = max(g.sustained, g.longUsage)
+	}
 	g.pauseCredit = min(g.pauseCredit+1.0/suspiciousPeriodWindows, maxPauseCredit)
 	for signal := range g.signals {
 		g.signals[signal].addWindow(&busyWindow{

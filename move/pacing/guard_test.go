@@ -21,6 +21,8 @@ type guardModel struct {
 	// getDelayMs, if set, returns what is added to the latency of the request at index of a tick with rate bytes per second.
 	getDelayMs func(rate float64, index int) float64
 	latencies  histogram.Histogram
+	// isReadBack selects bulk work that uses no link.
+	isReadBack bool
 }
 
 // runTicks returns the mean bytes per second. In stalledShare of the ticks, a stall of 5 to 100 ms has another cause.
@@ -29,9 +31,15 @@ func (m *guardModel) runTicks(tickCount int, hasBulkWork bool, stalledShare floa
 	for range tickCount {
 		input := guardInput{tick: m.tick + 1}
 		limit, _ := m.getLimit()
+		if !m.isReadBack && !math.IsInf(limit, 1) {
+			limit = m.linkLimit
+		}
 		rate, requests, stallMs := 0.0, &input.requests[ReadLatency], 0.0
 		if hasBulkWork {
 			rate = min(limit, deviceLimit)
+		}
+		if !m.isReadBack {
+			input.linkUsage = rate
 		}
 		if input.usage = rate; m.scheduled.containsTick(m.tick) {
 			rate, requests = 0, &input.pausedRequests[ReadLatency]

@@ -32,22 +32,3 @@ func TestKnownIssueSuddenDiskStallExceedsLatencyLimit(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
-
-// The guard has one limit for all bulk work, so a read-back, which uses no link, raises that of the next move. See
-// journal/time-separate-machines.md#a-limit-of-their-own-for-the-followers-sends.
-func TestKnownIssueMoveStartsAtTheRateOfThePreviousReadBack(t *testing.T) {
-	t.Parallel()
-	const linkCapacity = 80 * megabyte
-	m := newGuardModel(1)
-	m.runTicks(120, false, 0)
-	m.getDelayMs = func(rate float64, _ int) float64 { return 50 * max(0, rate/linkCapacity-1) }
-	moveRate := m.runTicks(300, true, 0)
-	m.getDelayMs = nil
-	m.runTicks(600, true, 0) // The read-back.
-	m.runTicks(600, false, 0)
-	var violation error
-	if startRate := m.runTicks(1, true, 0); startRate > 2*moveRate {
-		violation = fmt.Errorf("the next move starts at %.0f MB/s; the previous one sustained %.0f", startRate/megabyte, moveRate/megabyte)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
