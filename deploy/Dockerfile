@@ -1,14 +1,14 @@
 # From the repository's root: docker build --file deploy/Dockerfile --tag bulkmover .
 # See docs/kubernetes.md.
 FROM --platform=$BUILDPLATFORM golang:1.26.8 AS build
-ARG TARGETOS TARGETARCH
+ARG BUILDARCH TARGETOS TARGETARCH
+RUN [ "$TARGETARCH" = "$BUILDARCH" ] || { apt-get update && apt-get install -y --no-install-recommends "crossbuild-essential-$TARGETARCH"; }
 ARG VERSION=container
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -buildvcs=false -o /bulkmover \
-    -ldflags "-s -w -X github.com/porchester-graph/bulkmover/internal/base/buildinfo.releaseVersion=$VERSION" ./cmd/bulkmover
+RUN scripts/build-binary.sh static "$TARGETOS/$TARGETARCH" "$VERSION" /bulkmover -buildvcs=false
 
 # This image has no shell. It has /tmp, and the root certificates that a backup to S3 needs.
 FROM gcr.io/distroless/static-debian12:nonroot

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds the release archives of the HEAD commit, and their checksums, in dist/.
 # Usage: scripts/release.sh [VERSION [OS/ARCH...]]
-# Each platform gets a static archive without cgo; this machine's platform also gets one with cgo.
+# Each platform gets a static archive; this machine's platform also gets a dynamically linked one, with the suffix -cgo.
 set -euo pipefail
 
 cd "$(dirname "$0")/.."
@@ -29,11 +29,10 @@ done
 
 archives=()
 build_archive() {
-  local platform=$1 cgo_enabled=$2 suffix=$3
+  local platform=$1 linkage=$2 suffix=$3
   local name=bulkmover-$version-${platform/\//-}$suffix
   mkdir "$work_directory/$name"
-  GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=$cgo_enabled go build -trimpath -buildvcs=true -o "$work_directory/$name/bulkmover" \
-    -ldflags "-s -w -X github.com/porchester-graph/bulkmover/internal/base/buildinfo.releaseVersion=$version" ./cmd/bulkmover
+  scripts/build-binary.sh "$linkage" "$platform" "$version" "$work_directory/$name/bulkmover" -buildvcs=true
   scripts/archive_documents.sh "$work_directory/$name"
   cp -R "$work_directory/completion" "$work_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$work_directory" "$name"
@@ -41,9 +40,9 @@ build_archive() {
 }
 
 for platform in "${platforms[@]}"; do
-  build_archive "$platform" 0 ""
+  build_archive "$platform" static ""
   if [[ $platform == "$(go env GOHOSTOS)/$(go env GOHOSTARCH)" ]]; then
-    build_archive "$platform" 1 -cgo
+    build_archive "$platform" dynamic -cgo
   fi
 done
 

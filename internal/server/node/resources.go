@@ -52,6 +52,10 @@ func newResourceBudget(config Config) (*resources.Budget, error) {
 			"under load this node can use more memory than it has; raise its limit or lower --cache-size",
 			"required_bytes", budget.MemoryBytes, "available_bytes", availableBytes)
 	}
+	if isPebbleInHeap {
+		config.Logger.Warn("this binary was built without cgo, so garbage collections delay requests by hundreds of milliseconds " +
+			"once the block cache is full; use a Linux release archive, or build with a C compiler")
+	}
 	return budget, nil
 }
 
