@@ -39,6 +39,7 @@ type indexReader struct {
 }
 
 // ListDataBlocks returns the blocks that can have keys of t, in order. It reads the footer and the index into memory.
+// If t.Start and t.End are nil, it returns every block.
 func (t Table) ListDataBlocks(memory *[]byte) ([]block.Handle, error) {
 	sizeBytes, err := t.File.GetSize()
 	if err != nil {
@@ -91,7 +92,7 @@ func (r *indexReader) readIndex(handle block.Handle, listsIndexBlocks bool) erro
 		return err
 	}
 	// A separator is at or above the last key of its block, and at or below the first key of the next.
-	for hasEntry := entries.SeekGE(r.Start); hasEntry; hasEntry = bytes.Compare(entries.Separator(), r.End) < 0 && entries.Next() {
+	for hasEntry := entries.SeekGE(r.Start); hasEntry; hasEntry = (r.End == nil || bytes.Compare(entries.Separator(), r.End) < 0) && entries.Next() {
 		child, err := entries.BlockHandleWithProperties()
 		if err == nil && listsIndexBlocks {
 			err = r.readIndex(child.Handle, false)

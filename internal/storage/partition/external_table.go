@@ -1,22 +1,19 @@
 package partition
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
+	"github.com/porchester-graph/bulkmover/internal/storage/blocktable"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/digest"
-	"github.com/porchester-graph/bulkmover/move/keyrange"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 )
 
@@ -31,7 +28,33 @@ var getTableEngine = sync.OnceValue(func() *Engine {
 
 // ScanExternalTable visits the records and deletions of a transfer file from outside the cluster, in key order. It
 // fails for a table that no exporter could have built. The key and value are valid only during the call.
-func ScanExternalTable(source io.ReaderAt, size int64, visit func(key, value []byte, isDeleted bool) error) (err error) {
+func ScanExternalTable(source io.ReaderAt, size int64, visit func(key, value []byte, isDeleted bool) error) error {
+	return scanExternalEntries(source, size, &clusterpb.KeyRange{}, func(dataKey, value []byte, isDeleted bool) error {
+		if err := bulkmoverpb.ValidateRecord(decodeDataKey(dataKey), value); err != nil {
+			return err
+		}
+		return visit(decodeDataKey(dataKey), value, isDeleted)
+	})
+}
+
+// ScanExternalChunk is ScanExternalTable for the file of a chunk with keyRange, which has no deletions.
+func ScanExternalChunk(source io.ReaderAt, size int64, keyRange *clusterpb.KeyRange, visit func(key, value []byte) error) error {
+	return scanExternalEntries(source, size, keyRange, func(dataKey, value []byte, isDeleted bool) error {
+		key := decodeDataKey(dataKey)
+		if isDeleted {
+			return fmt.Errorf("table entry %.64q is not a record in [%.64q, %.64q)", key, keyRange.GetStart(), keyRange.GetEnd())
+		}
+		if err := bulkmoverpb.ValidateRecord(key, value); err != nil {
+			return err
+		}
+		return visit(key, value)
+	})
+}
+
+// scanExternalEntries checks the table's metadata with Pebble's reader, which is half as fast for its entries.
+func scanExternalEntries(
+	source io.ReaderAt, size int64, keyRange *clusterpb.KeyRange, visit func(dataKey, value []byte, isDeleted bool) error,
+) (err error) {
 	defer func() {
 		// Pebble trusts the structure of a block that has a valid checksum.
 		if cause := recover(); cause != nil {
@@ -46,47 +69,8 @@ func ScanExternalTable(source io.ReaderAt, size int64, visit func(key, value []b
 	if reader.Attributes&^sstable.AttributeTwoLevelIndex != sstable.AttributePointKeys {
 		return fmt.Errorf("the table has the attributes %s, expected only point keys", reader.Attributes)
 	}
-	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return err
-	}
-	return errors.Join(visitExternalEntries(iterator, visit), iterator.Close())
-}
-
-func visitExternalEntries(iterator sstable.Iterator, visit func(key, value []byte, isDeleted bool) error) error {
-	var previousKey []byte
-	for entry := iterator.First(); entry != nil; entry = iterator.Next() {
-		value, _, err := entry.Value(nil)
-		if err != nil {
-			return err
-		}
-		key, isDeleted := entry.K.UserKey, entry.Kind() == pebble.InternalKeyKindDelete
-		switch {
-		case len(key) == 0 || key[0] != dataPrefix || entry.SeqNum() != 0 || !isDeleted && entry.Kind() != pebble.InternalKeyKindSet:
-			return fmt.Errorf("table entry %.64q of kind %s is not a record or a deletion", key, entry.Kind())
-		case bytes.Compare(key, previousKey) <= 0:
-			return fmt.Errorf("table entry %.64q follows %.64q", key, previousKey)
-		}
-		previousKey = append(previousKey[:0], key...)
-		if err := bulkmoverpb.ValidateRecord(decodeDataKey(key), value); err != nil {
-			return err
-		}
-		if err := visit(decodeDataKey(key), value, isDeleted); err != nil {
-			return err
-		}
-	}
-	return iterator.Error()
-}
-
-// ScanExternalChunk is ScanExternalTable for the file of a chunk with keyRange, which has no deletions.
-func ScanExternalChunk(source io.ReaderAt, size int64, keyRange *clusterpb.KeyRange, visit func(key, value []byte) error) error {
-	bounds := keyrange.Set{keyRange}
-	return ScanExternalTable(source, size, func(key, value []byte, isDeleted bool) error {
-		if isDeleted || !keyrange.ContainsKey(bounds, key) {
-			return fmt.Errorf("table entry %.64q is not a record in [%.64q, %.64q)", key, keyRange.Start, keyRange.End)
-		}
-		return visit(key, value)
-	})
+	bounds := newDataBounds(keyRange.GetStart(), keyRange.GetEnd())
+	return blocktable.ScanTable(source, size, bounds.LowerBound, bounds.UpperBound, visit)
 }
 
 // ComputeChunkSummary checks the file of a chunk with keyRange as ScanExternalChunk does, and returns the summary of its
@@ -95,10 +79,16 @@ func ComputeChunkSummary(
 	ctx context.Context, content *move.Buffer, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
 ) (*clusterpb.Summary, error) {
 	var digests digest.Batch
+	var unmeteredBytes int
 	summary, meter := &clusterpb.Summary{}, &pacingMeter{ctx: ctx, pacer: pacer}
 	err := ScanExternalChunk(meteredReader{content, meter}, content.Size(), keyRange, func(key, value []byte) error {
 		digests.AddRecord(key, value)
-		return meter.addWork(len(key) + len(value))
+		if unmeteredBytes += len(key) + len(value); unmeteredBytes < yieldStepBytes {
+			return nil
+		}
+		byteCount := unmeteredBytes
+		unmeteredBytes = 0
+		return meter.addWork(byteCount)
 	})
 	digests.AddTo(summary)
 	return summary, err

@@ -1,0 +1,107 @@
+package blocktable
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+)
+
+// deleteTrailer is that of a deletion with sequence number 0.
+const deleteTrailer = uint64(pebble.InternalKeyKindDelete)
+
+// readerFile is a File without readahead.
+type readerFile struct {
+	source    io.ReaderAt
+	sizeBytes int64
+}
+
+func (f readerFile) GetSize() (int64, error) { return f.sizeBytes, nil }
+
+func (f readerFile) ReadRange(memory *[]byte, offset int64, sizeBytes, _ int) ([]byte, error) {
+	*memory = slices.Grow((*memory)[:0], sizeBytes)[:sizeBytes]
+	if readBytes, err := f.source.ReadAt(*memory, offset); readBytes < sizeBytes {
+		return nil, fmt.Errorf("read %d bytes at offset %d: %w", sizeBytes, offset, err)
+	}
+	return *memory, nil
+}
+
+// scanner is the state of one ScanTable.
+type scanner struct {
+	start, end []byte
+	visit      func(key, value []byte, isDeleted bool) error
+	block      dataBlock
+	// previousKey is that of the latest visited entry.
+	previousKey []byte
+}
+
+// ScanTable visits the entries of a table that is to be ingested. It fails unless their keys ascend within [start, end), and
+// each is a set or a deletion that has sequence number 0, and that Pebble's reader would return unchanged. It does not read
+// the table's properties. The arguments of visit are valid only during its call.
+func ScanTable(source io.ReaderAt, sizeBytes int64, start, end []byte, visit func(key, value []byte, isDeleted bool) error) error {
+	var memory []byte
+	file, s := readerFile{source, sizeBytes}, &scanner{start: start, end: end, visit: visit}
+	handles, err := Table{File: file}.ListDataBlocks(&memory)
+	if err != nil {
+		return err
+	}
+	for _, handle := range handles {
+		stored, err := file.ReadRange(&memory, int64(handle.Offset), int(handle.Length)+block.TrailerLen, 0)
+		if err != nil {
+			return err
+		}
+		if err := s.loadBlock(stored); err != nil {
+			return err
+		}
+		if err := s.visitEntries(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadBlock checks the bounds of a block, and the columns that visitEntries does not read.
+func (s *scanner) loadBlock(stored []byte) error {
+	b := &s.block
+	if err := b.load(stored); err != nil {
+		return err
+	}
+	suffixes := b.decoder.RawBytes(suffixColumn)
+	for row := range b.rowCount {
+		if start, end := suffixes.Offsets(row); start != end {
+			return errors.New("a data block has a key with a suffix")
+		}
+	}
+	if b.hasSetBit(externalValueColumn) || b.hasSetBit(obsoleteColumn) {
+		return errors.New("a data block has an external value or an obsolete entry")
+	}
+	for _, row := range [...]int{b.rowCount - 1, 0} {
+		b.seekRow(row)
+		if key := b.keyIterator.Buf; bytes.Compare(key, s.start) < 0 || bytes.Compare(key, s.end) >= 0 {
+			return fmt.Errorf("table entry %.64q is not in [%.64q, %.64q)", key, s.start, s.end)
+		}
+	}
+	return nil
+}
+
+func (s *scanner) visitEntries() error {
+	b := &s.block
+	for hasRow := true; hasRow; hasRow = b.advance() {
+		key, trailer := b.keyIterator.Buf, b.trailers.At(b.rowIndex)
+		switch {
+		case trailer != setTrailer && trailer != deleteTrailer:
+			return fmt.Errorf("table entry %.64q with the trailer %s is not a record or a deletion", key, pebble.InternalKeyTrailer(trailer))
+		case bytes.Compare(key, s.previousKey) <= 0:
+			return fmt.Errorf("table entry %.64q follows %.64q", key, s.previousKey)
+		}
+		if err := s.visit(key, b.getValue(), trailer == deleteTrailer); err != nil {
+			return err
+		}
+		s.previousKey = append(s.previousKey[:0], key...)
+	}
+	return nil
+}
