@@ -119,7 +119,7 @@ func (w *window) stepSession(
 	}
 	w.session.Forwarders, w.session.LowPriorityExporter = w.destination.listForwarders(), lowPriorityExporter
 	if leader := w.destination.getLeader(); leader != nil {
-		w.session.PreferredForwarder = leader.Address
+		w.session.ReceivingLeader = leader.Address
 	}
 	w.stepRateLimit()
 	w.session.Step(position, exporters, w.listReceivers())

@@ -82,6 +82,9 @@ type Item struct {
 	// isDelivered is true once the item's duration has been measured; see recordDelivery.
 	isDelivered     bool
 	hasHadRateLimit bool
+	// isChecked is true once a receiver has found the chunk's summary in its file. That holds for every copy with the
+	// file's checksum.
+	isChecked bool
 	// heldFile is the file that the exporter holds for this item, until it is released.
 	heldFile *clusterpb.File
 	stages   []*stage
@@ -134,8 +137,9 @@ type Session struct {
 	LastError error
 	// Forwarders holds the receivers that may send chunks on to the others.
 	Forwarders []clusterpb.PeerAddress
-	// PreferredForwarder, if it is among them, forwards twice as many chunks as each of the others.
-	PreferredForwarder clusterpb.PeerAddress
+	// ReceivingLeader is the receiver that serves clients, if it is known. It leaves the check of a chunk's records to the
+	// others. If it is among Forwarders, it forwards twice as many chunks as each of them.
+	ReceivingLeader clusterpb.PeerAddress
 	// LowPriorityExporter, if set, exports no chunk while two other exporters are usable and not slow. It exports
 	// no change batch that is likely to be a staged file while another exporter is usable and fast.
 	LowPriorityExporter clusterpb.PeerAddress

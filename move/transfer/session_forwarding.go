@@ -91,7 +91,7 @@ func (s *Session) selectForwarder(chunkNumber int) clusterpb.PeerAddress {
 		}
 	}
 	getLoad := func(address clusterpb.PeerAddress) int {
-		if address == s.PreferredForwarder {
+		if address == s.ReceivingLeader {
 			return servedCounts[address]
 		}
 		return preferredForwarderWeight*servedCounts[address] + 1

@@ -22,6 +22,9 @@ const (
 	// therefore staged again every renewalInterval. The rest of the retention after stagedFileLifetime is for its commit.
 	renewalInterval    = UnappliedFileRetention / 4
 	stagedFileLifetime = UnappliedFileRetention / 2
+
+	// With this many other receivers of a chunk, any one of them can fail without delaying its check.
+	minCheckingReceiverCount = 2
 )
 
 // stage is one receiver's download of an item's file.
@@ -44,9 +47,10 @@ type rateUpdate struct {
 	sentAt time.Time
 }
 
-// IsHeldBy reports whether the receiver at address has all that it needs to apply the item.
+// IsHeldBy reports whether the receiver at address has all that it needs to apply the item. No receiver holds a chunk
+// until one has checked its records.
 func (i *Item) IsHeldBy(address clusterpb.PeerAddress) bool {
-	return i.Transfer != nil && (len(i.Transfer.ListStagedFiles()) == 0 ||
+	return i.Transfer != nil && (len(i.Transfer.ListStagedFiles()) == 0 || (i.isChecked || !i.IsChunk()) &&
 		slices.ContainsFunc(i.stages, func(s *stage) bool { return s.address == address && s.isStaged }))
 }
 
@@ -127,7 +131,7 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 			LogicalBytes: item.GetLogicalBytes(),
 			IsForwarded:  slices.Contains(slices.Collect(maps.Values(senders)), address),
 		}
-		if item.IsChunk() {
+		if item.IsChunk() && (address != s.ReceivingLeader || len(s.receivers) <= minCheckingReceiverCount) {
 			request.Chunk = item.Transfer.Chunks[0]
 		}
 		if senders[address] != item.exporter {
@@ -137,7 +141,7 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 		item.stages = append(item.stages, stage)
 		stage.callID = StartCall(s.calls, address, request, 0, func(_ *messagepb.Empty, err error) {
 			if stage.isStaged, stage.hasFailed = err == nil, err != nil; stage.isStaged {
-				stage.renewedAt = s.calls.Now
+				stage.renewedAt, item.isChecked = s.calls.Now, item.isChecked || request.Chunk != nil
 				s.downloadSpeeds.recordProgress(address, &stage.countedBytes, file.Size)
 			}
 			if item.isStagedByMajority() {
@@ -161,7 +165,7 @@ func (s *Session) renewStagedFiles(item *Item) {
 		case age >= renewalInterval && !s.calls.IsOutstanding(stage.renewalCallID):
 			sentAt, request := s.calls.Now, proto.CloneOf(stage.request)
 			request.MaxBytesPerSecond, request.Forwarder, request.IsForwarded = s.MaxBytesPerSecond, nil, false
-			request.Chunk = nil // The receiver has checked the records of the file with this checksum.
+			request.Chunk = nil // One check of the file with this checksum suffices.
 			stage.renewalCallID = StartCall(s.calls, stage.address, request, metadataCallTimeout,
 				func(_ *messagepb.Empty, err error) { stage.isStaged, stage.renewedAt = err == nil, sentAt })
 		}
