@@ -11,6 +11,9 @@ const (
 	maxYieldShare, yieldBurstDuration = 0.5, 10 * time.Millisecond
 	// YieldInterval is the work between two calls of YieldToRequests.
 	YieldInterval = 150 * time.Microsecond
+	// minYieldInterval is the least work between two yields of a scan. A fast scan would otherwise spend a tenth of its
+	// time on them.
+	minYieldInterval = YieldInterval / 2
 )
 
 // YieldToRequests gives the caller the lowest priority, which Go lacks: it returns once every goroutine that is ready, or
@@ -39,10 +42,16 @@ type Yielder struct {
 	withinShareAt time.Time
 	// nextPollAt is when YieldToRequests is due.
 	nextPollAt time.Time
+	// yieldedAt is the end of the latest yield.
+	yieldedAt time.Time
 }
 
-// YieldWithinShare calls YieldToRequests if that is due, or else YieldProcessor, unless the earlier calls have taken too long.
+// YieldWithinShare calls YieldToRequests if that is due, or else YieldProcessor, unless the earlier calls have taken
+// too long, or the latest has only just ended.
 func (y *Yielder) YieldWithinShare() {
+	if time.Since(y.yieldedAt) < minYieldInterval {
+		return
+	}
 	y.runWithinShare(func() {
 		if time.Now().Before(y.nextPollAt) {
 			YieldProcessor()
@@ -62,5 +71,6 @@ func (y *Yielder) runWithinShare(yield func()) {
 	if y.withinShareAt.Before(startedAt) {
 		y.withinShareAt = startedAt
 	}
-	y.withinShareAt = y.withinShareAt.Add(time.Duration(float64(time.Since(startedAt)) / maxYieldShare))
+	y.yieldedAt = time.Now()
+	y.withinShareAt = y.withinShareAt.Add(time.Duration(float64(y.yieldedAt.Sub(startedAt)) / maxYieldShare))
 }
