@@ -27,13 +27,13 @@ func computeCallBytes(call *bulkmoverpb.CallBatch_Call) int64 {
 func (g *callGroup) admitCall(call *bulkmoverpb.CallBatch_Call, now time.Time) (_ admittedCall, isStarted bool) {
 	s, stream, admitted := g.stream.server, g.stream, admittedCall{message: call}
 	if len(call.Request) > MaxPayloadBytes {
-		g.finishCall(call, &bulkmoverpb.ResultBatch_Result{RequiresUnary: true})
+		g.finishCall(call, callResult{requiresUnary: true})
 		return admitted, false
 	}
 	byteCount := computeCallBytes(call)
 	if s.runningBytes.Add(byteCount) > s.maxRunningBytes {
 		s.runningBytes.Add(-byteCount)
-		g.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: s.tooManyCallsStatus})
+		g.finishCall(call, callResult{status: s.tooManyCallsStatus})
 		return admitted, false
 	}
 	kind, usesShare := classifyMethod(call.Method)
@@ -55,7 +55,7 @@ func (g *callGroup) admitCall(call *bulkmoverpb.CallBatch_Call, now time.Time) (
 		s.runningBytes.Add(itemOverheadBytes - workerBytes)
 	case fairshare.Refused:
 		s.runningBytes.Add(-byteCount)
-		g.finishCall(call, &bulkmoverpb.ResultBatch_Result{Status: s.overShareStatus})
+		g.finishCall(call, callResult{status: s.overShareStatus})
 	}
 	return admitted, admission == fairshare.Started
 }
@@ -74,12 +74,12 @@ func (g *callGroup) StartCalls(started []fairshare.StartedCall) {
 	}
 	go func() {
 		for _, call := range calls {
-			s.finishAdmittedCall(g, call, &bulkmoverpb.ResultBatch_Result{Status: s.overShareStatus})
+			s.finishAdmittedCall(g, call, callResult{status: s.overShareStatus})
 		}
 	}()
 }
 
-func (s *Server) finishAdmittedCall(group *callGroup, call admittedCall, result *bulkmoverpb.ResultBatch_Result) {
+func (s *Server) finishAdmittedCall(group *callGroup, call admittedCall, result callResult) {
 	s.runningBytes.Add(-computeCallBytes(call.message))
 	call.ticket.Finish()
 	group.finishCall(call.message, result)

@@ -131,9 +131,8 @@ func (r *sharedReads) handleTimeout() {
 	}
 }
 
-func (g *callGroup) finishCall(call *bulkmoverpb.CallBatch_Call, result *bulkmoverpb.ResultBatch_Result) {
-	result.Id = call.Id
-	g.stream.enqueueResult(result, isRead(call))
+func (g *callGroup) finishCall(call *bulkmoverpb.CallBatch_Call, result callResult) {
+	g.stream.enqueueResult(call.Id, result, isRead(call))
 	if g.runningCount.Add(-1) == 0 {
 		g.cancel()
 		g.stream.groups.Done()

@@ -3,7 +3,6 @@ package multiplex
 import (
 	"bytes"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -27,18 +26,18 @@ const fieldHeaderBytes, maxOneByteLength = 2, 127
 // ScanPage is a ScanResponse whose records are encoded as they are added. A Handler may return it in place of one.
 type ScanPage struct {
 	*bulkmoverpb.ScanResponse
-	records *[]byte
+	records wireFields
 }
-
-var pageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewScanPage returns a page that has the other fields of response.
 func NewScanPage(response *bulkmoverpb.ScanResponse) ScanPage {
-	return ScanPage{ScanResponse: response, records: pageBufferPool.Get().(*[]byte)}
+	return ScanPage{ScanResponse: response, records: newWireFields()}
 }
 
 // AddRecord copies key, which is not empty, and value.
-func (p ScanPage) AddRecord(key, value []byte) { *p.records = AppendScanRecord(*p.records, key, value) }
+func (p ScanPage) AddRecord(key, value []byte) {
+	*p.records.encoded = AppendScanRecord(*p.records.encoded, key, value)
+}
 
 // AppendScanRecord appends one element of ScanResponse.records in wire format. key is not empty.
 func AppendScanRecord(encoded, key, value []byte) []byte {
@@ -57,37 +56,47 @@ func AppendScanRecord(encoded, key, value []byte) []byte {
 	return encoded
 }
 
-// encodeResponse is proto.Marshal. A ScanPage must not be used afterwards.
-func encodeResponse(response proto.Message) ([]byte, error) {
-	page, isPage := response.(ScanPage)
-	if !isPage {
-		return proto.Marshal(response)
+// decodeResponse is proto.Unmarshal, except that the records of a ScanResponse and the value of a GetResponse can refer
+// to encoded.
+func decodeResponse(encoded []byte, response proto.Message) error {
+	switch response := response.(type) {
+	case *bulkmoverpb.ScanResponse:
+		return decodeScanResponse(encoded, response)
+	case *bulkmoverpb.GetResponse:
+		return decodeGetResponse(encoded, response)
 	}
-	encoded := append(make([]byte, 0, len(*page.records)+proto.Size(page.ScanResponse)), *page.records...)
-	*page.records = (*page.records)[:0]
-	pageBufferPool.Put(page.records)
-	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(encoded, page.ScanResponse)
+	return proto.Unmarshal(encoded, response)
 }
 
-// decodeResponse is proto.Unmarshal, except that the records of a ScanResponse can refer to encoded.
-func decodeResponse(encoded []byte, response proto.Message) error {
-	page, isPage := response.(*bulkmoverpb.ScanResponse)
-	if !isPage {
-		return proto.Unmarshal(encoded, response)
-	}
-	// The records can follow the other fields.
+// decodeUntilTag replaces response by the fields before the first that has tag, and returns the remaining input.
+func decodeUntilTag(encoded []byte, tag byte, response proto.Message) (rest []byte, _ error) {
 	otherBytes := 0
-	for otherBytes < len(encoded) && encoded[otherBytes] != recordsTag {
+	for otherBytes < len(encoded) && encoded[otherBytes] != tag {
 		_, _, fieldBytes := protowire.ConsumeField(encoded[otherBytes:])
 		if fieldBytes < 0 {
 			break
 		}
 		otherBytes += fieldBytes
 	}
-	if err := proto.Unmarshal(encoded[:otherBytes], page); err != nil {
+	return encoded[otherBytes:], proto.Unmarshal(encoded[:otherBytes], response)
+}
+
+func decodeGetResponse(encoded []byte, response *bulkmoverpb.GetResponse) error {
+	encoded, err := decodeUntilTag(encoded, getValueTag, response)
+	if err != nil {
 		return err
 	}
-	encoded = encoded[otherBytes:]
+	if value, rest := consumeBytesField(encoded, getValueTag); len(value) > 0 {
+		response.Value, encoded = value, rest
+	}
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, response)
+}
+
+func decodeScanResponse(encoded []byte, page *bulkmoverpb.ScanResponse) error {
+	encoded, err := decodeUntilTag(encoded, recordsTag, page)
+	if err != nil {
+		return err
+	}
 	recordCount := 0
 	for record, rest := consumeBytesField(encoded, recordsTag); record != nil; record, rest = consumeBytesField(rest, recordsTag) {
 		recordCount++

@@ -18,8 +18,10 @@ func TestScanPageHasTheEncodingOfItsResponse(t *testing.T) {
 			expected.Records = append(expected.Records, record)
 			page.AddRecord(record.Key, record.Value)
 		}
-		actual, err := encodeResponse(page)
+		fields, err := encodeResponse(page)
 		requireNoError(t, err)
+		actual := bytes.Clone(fields.getBytes())
+		fields.release()
 		if encoded, _ := proto.Marshal(expected); !bytes.Equal(actual, encoded) {
 			t.Errorf("the page has %d bytes that differ from the %d of proto.Marshal", len(actual), len(encoded))
 		}

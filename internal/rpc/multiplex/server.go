@@ -111,18 +111,6 @@ func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
 	}
 }
 
-func encodeResult(response proto.Message, err error) *bulkmoverpb.ResultBatch_Result {
-	result := &bulkmoverpb.ResultBatch_Result{}
-	if err == nil {
-		result.Response, err = encodeResponse(response)
-	}
-	result.RequiresUnary = errors.Is(err, ErrRequiresUnary)
-	if err != nil && !result.RequiresUnary {
-		result.Status = encodeStatus(err)
-	}
-	return result
-}
-
 // encodeStatus converts err as gRPC does the error of a unary handler.
 func encodeStatus(err error) []byte {
 	converted, isStatus := status.FromError(bulkmoverpb.ConvertToStatus(err))
@@ -149,7 +137,7 @@ type serverStream struct {
 	mutex                sync.Mutex
 	hasResults, hasSpace sync.Cond
 	// unsent exceeds its limit only by results without a value, of calls that began before it was full.
-	unsent queue[*bulkmoverpb.ResultBatch_Result]
+	unsent resultQueue
 	// backlogBytes is what unsent holds beyond one message.
 	backlogBytes int
 	isClosed     bool
@@ -177,16 +165,18 @@ func (s *serverStream) waitForSpace() {
 	}
 }
 
-func (s *serverStream) enqueueResult(result *bulkmoverpb.ResultBatch_Result, isRead bool) {
+// enqueueResult releases result's response.
+func (s *serverStream) enqueueResult(id uint64, result callResult, isRead bool) {
+	defer result.response.release()
+	isLarge := len(result.response.getBytes()) > maxSmallResponseBytes
 	s.mutex.Lock()
-	isLarge := len(result.Response) > maxSmallResponseBytes
 	switch {
 	case isRead && isLarge && (s.unsent.byteCount >= s.server.largeQueueLimitBytes || s.isFullLocked()):
-		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, RequiresUnary: true}
+		result = callResult{requiresUnary: true}
 	case isRead && s.isFullLocked():
-		result = &bulkmoverpb.ResultBatch_Result{Id: result.Id, Status: s.server.tooManyResultsStatus}
+		result = callResult{status: s.server.tooManyResultsStatus}
 	}
-	s.unsent.push(result, len(result.Response)+len(result.Status))
+	s.unsent.pushResult(id, result)
 	s.updateBacklogLocked()
 	s.mutex.Unlock()
 	s.hasResults.Signal()
@@ -204,18 +194,17 @@ func (s *serverStream) close() {
 func (s *serverStream) sendResults() {
 	for {
 		s.mutex.Lock()
-		for len(s.unsent.items) == 0 && !s.isClosed {
+		for s.unsent.byteCount == 0 && !s.isClosed {
 			s.hasResults.Wait()
 		}
-		results, _ := s.unsent.popBatch(make([]*bulkmoverpb.ResultBatch_Result, 0,
-			min(len(s.unsent.items), bulkmoverpb.MaxMultiplexedCalls)), targetBatchBytes)
+		message := s.unsent.popMessage()
 		s.updateBacklogLocked()
 		s.mutex.Unlock()
-		if len(results) == 0 {
+		if message == nil {
 			return
 		}
 		s.hasSpace.Signal()
 		// A failure ends the stream, which Serve reports. The queue must still be drained.
-		_ = s.stream.Send(&bulkmoverpb.ResultBatch{Results: results})
+		_ = message.send(s.stream)
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/porchester-graph/bulkmover/api/bulkmoverpb"
 )
 
-// codec is gRPC's protobuf codec with two changes that do not affect the wire format: its buffers
-// come from bufferPool, and it passes on a response that CallLimiter has already encoded.
+// codec is gRPC's protobuf codec with three changes that do not affect the wire format: its buffers
+// come from bufferPool, it passes on a message that is already encoded, and it decodes a raftBatch.
 type codec struct{ discardsUnknown bool }
 
 func (codec) Name() string { return "proto" }
@@ -48,14 +48,16 @@ func encodeMessage(message proto.Message, pool mem.BufferPool) (mem.BufferSlice,
 
 func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
 	receivedMessageBytes.Add(uint64(data.Len()))
-	message, isMessage := value.(proto.Message)
-	if !isMessage {
-		return fmt.Errorf("cannot decode into %T: it is not a protobuf message", value)
-	}
 	buffer := data.MaterializeToBuffer(buffers)
 	defer buffer.Free()
-	return proto.UnmarshalOptions{DiscardUnknown: c.discardsUnknown}.Unmarshal(
-		bulkmoverpb.TruncateExcessElements(buffer.ReadOnlyData(), message), message)
+	switch value := value.(type) {
+	case *raftBatch:
+		return value.decodeMessages(buffer.ReadOnlyData())
+	case proto.Message:
+		return proto.UnmarshalOptions{DiscardUnknown: c.discardsUnknown}.Unmarshal(
+			bulkmoverpb.TruncateExcessElements(buffer.ReadOnlyData(), value), value)
+	}
+	return fmt.Errorf("cannot decode into %T: it is not a protobuf message", value)
 }
 
 // Pooled capacities are the powers of two from 2^minPoolExponent to 2^maxPoolExponent. gRPC never
@@ -63,6 +65,8 @@ func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
 const (
 	minPoolExponent = 11
 	maxPoolExponent = 22
+	// A length below minPooledBytes is allocated, so that a buffer takes at most eight times its length.
+	minPooledBytes = 1 << minPoolExponent / 8
 )
 
 // bufferPool is a mem.BufferPool that does not zero its buffers; every user overwrites the length
@@ -72,8 +76,8 @@ type bufferPool [maxPoolExponent + 1]sync.Pool
 var buffers = new(bufferPool)
 
 func (p *bufferPool) Get(length int) *[]byte {
-	exponent := bits.Len(uint(length - 1))
-	if exponent < minPoolExponent || exponent > maxPoolExponent {
+	exponent := max(bits.Len(uint(length-1)), minPoolExponent)
+	if length < minPooledBytes || exponent > maxPoolExponent {
 		return new(make([]byte, length))
 	}
 	if buffer, ok := p[exponent].Get().(*[]byte); ok {

@@ -67,9 +67,11 @@ type raftLane struct {
 }
 
 type queuedMessage struct {
-	message   *raftpb.Message
-	sizeBytes int
+	message      *raftpb.Message
+	encodedBytes int
 }
+
+func (m queuedMessage) getMemoryBytes() int { return m.encodedBytes + messageOverheadBytes }
 
 // NewRaftSender returns a sender that calls onFailure, from any goroutine including Send's caller,
 // for each message that it drops. A message in transit on a connection that breaks is lost without
@@ -100,7 +102,7 @@ func (s *RaftSender) enqueueMessage(address clusterpb.PeerAddress, message *raft
 	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgProp:
 		key.class, limitBytes = classRaftAppend, appendQueueBytes
 	}
-	sizeBytes := proto.Size(message) + messageOverheadBytes
+	queued := queuedMessage{message, proto.Size(message)}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -114,8 +116,8 @@ func (s *RaftSender) enqueueMessage(address clusterpb.PeerAddress, message *raft
 	if queue.queuedBytes >= limitBytes {
 		return false
 	}
-	queue.messages = append(queue.messages, queuedMessage{message, sizeBytes})
-	queue.queuedBytes += sizeBytes
+	queue.messages = append(queue.messages, queued)
+	queue.queuedBytes += queued.getMemoryBytes()
 	notify.Wake(queue.wakeup)
 	return true
 }
@@ -182,11 +184,11 @@ func (s *RaftSender) dequeueBatch(queue *messageQueue, previous []queuedMessage)
 	defer s.mutex.Unlock()
 	batchBytes := 0
 	for _, queued := range queue.messages {
-		if len(batch) > 0 && batchBytes+queued.sizeBytes > targetBatchBytes {
+		if len(batch) > 0 && batchBytes+queued.getMemoryBytes() > targetBatchBytes {
 			break
 		}
 		batch = append(batch, queued)
-		batchBytes += queued.sizeBytes
+		batchBytes += queued.getMemoryBytes()
 	}
 	queue.messages = slices.Delete(queue.messages, 0, len(batch))
 	queue.queuedBytes -= batchBytes
@@ -221,30 +223,6 @@ func (s *RaftSender) sendBatch(lane *raftLane, batch []queuedMessage) error {
 	err := <-lane.streamResult
 	lane.closeStream()
 	return errors.Join(sendErr, err)
-}
-
-// batchSender is either end of a Raft stream.
-type batchSender interface {
-	Send(*clusterpb.RaftBatch) error
-}
-
-func sendMessages(stream batchSender, batch []queuedMessage) error {
-	batchBytes := 0
-	for _, queued := range batch {
-		batchBytes += queued.sizeBytes
-	}
-	buffer := buffers.Get(max(batchBytes, 1<<minPoolExponent))
-	defer buffers.Put(buffer)
-	request := &clusterpb.RaftBatch{Messages: make([][]byte, len(batch))}
-	unused := (*buffer)[:0]
-	for index, queued := range batch {
-		encoded, err := proto.MarshalOptions{}.MarshalAppend(unused, queued.message)
-		if err != nil {
-			return err
-		}
-		request.Messages[index], unused = encoded, encoded[len(encoded):]
-	}
-	return stream.Send(request)
 }
 
 func (s *RaftSender) openStream(lane *raftLane) error {

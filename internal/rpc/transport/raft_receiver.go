@@ -1,18 +1,12 @@
 package transport
 
 import (
-	"errors"
-	"io"
 	"maps"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/porchester-graph/bulkmover/api/clustergrpc"
-	"github.com/porchester-graph/bulkmover/api/clusterpb"
 )
 
 // A response to a heartbeat or an append returns on the stream that brought the latest such request. TCP then
@@ -78,33 +72,6 @@ func (s *RaftSender) sendResponses(
 		for batch = s.dequeueBatch(queue, batch); len(batch) > 0; batch = s.dequeueBatch(queue, batch) {
 			if sendMessages(stream, batch) != nil {
 				s.reportFailures(batch)
-			}
-		}
-	}
-}
-
-type batchReceiver interface {
-	Recv() (*clusterpb.RaftBatch, error)
-}
-
-// receiveMessages passes each message of stream to deliver. It returns nil if the peer ends the stream without an
-// error.
-func receiveMessages(stream batchReceiver, deliver func(*raftpb.Message) error) error {
-	for {
-		batch, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		for _, encoded := range batch.Messages {
-			message := &raftpb.Message{}
-			if err := proto.Unmarshal(encoded, message); err != nil {
-				return status.Errorf(codes.InvalidArgument, "decode a Raft message of %d bytes: %v", len(encoded), err)
-			}
-			if err := deliver(message); err != nil {
-				return err
 			}
 		}
 	}

@@ -113,21 +113,37 @@ func (s kvServer) readWithinLimits(
 }
 
 func (s kvServer) Get(ctx context.Context, request *bulkmoverpb.GetRequest) (*bulkmoverpb.GetResponse, error) {
-	response := &bulkmoverpb.GetResponse{FollowerReadPercent: s.getFollowerReadPercent(request.Partition)}
+	response := &bulkmoverpb.GetResponse{}
+	return response, s.readValue(ctx, request, response, func(value []byte) { response.Value = bytes.Clone(value) })
+}
+
+// getEncodedValue is Get for a multiplexed call.
+func (s kvServer) getEncodedValue(ctx context.Context, request *bulkmoverpb.GetRequest) (*multiplex.EncodedGetResponse, error) {
+	response := &multiplex.EncodedGetResponse{}
+	return response, s.readValue(ctx, request, &response.GetResponse, response.SetValue)
+}
+
+// readValue sets the fields of response except the value, which it passes to setValue.
+func (s kvServer) readValue(
+	ctx context.Context, request *bulkmoverpb.GetRequest, response *bulkmoverpb.GetResponse, setValue func(value []byte),
+) error {
+	response.FollowerReadPercent = s.getFollowerReadPercent(request.Partition)
 	s.keySampler.RecordKey(request.Partition, request.Key)
-	return response, s.readStore(ctx, request, request.Key, fairshare.KindGet, func(store *partition.Store) (requestWork, error) {
+	return s.readStore(ctx, request, request.Key, fairshare.KindGet, func(store *partition.Store) (requestWork, error) {
 		slot, err := s.acquireReadSlot(ctx, request.Partition)
 		if err != nil {
 			return requestWork{}, err
 		}
 		s.warming.Reads.RecordGet(request.Partition, request.Key)
 		var refusal error
+		byteCount := len(request.Key)
 		err = store.VisitValue(request.Key, func(value []byte) {
 			if refusal = reserveResponse(ctx, len(value)); refusal == nil {
-				response.Value, response.Found = bytes.Clone(value), true
+				setValue(value)
+				response.Found, byteCount = true, byteCount+len(value)
 			}
 		})
-		return requestWork{len(request.Key) + len(response.Value), slot.Release()}, cmp.Or(err, refusal)
+		return requestWork{byteCount, slot.Release()}, cmp.Or(err, refusal)
 	})
 }
 

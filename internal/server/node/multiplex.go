@@ -61,7 +61,7 @@ func (s kvServer) serveMultiplexedCall(
 ) (proto.Message, error) {
 	switch method {
 	case bulkmoverpb.CallBatch_Call_METHOD_GET:
-		return serveEncodedRequest(ctx, s.node, "KV/Get", request, &bulkmoverpb.GetRequest{}, s.Get)
+		return serveEncodedRequest(ctx, s.node, "KV/Get", request, &bulkmoverpb.GetRequest{}, s.getEncodedValue)
 	case bulkmoverpb.CallBatch_Call_METHOD_MULTI_GET:
 		return serveEncodedRequest(ctx, s.node, "KV/MultiGet", request, &bulkmoverpb.MultiGetRequest{}, s.MultiGet)
 	case bulkmoverpb.CallBatch_Call_METHOD_SCAN:
