@@ -1,7 +1,8 @@
 package faultinject
 
 import (
-	"bytes"
+	"math/bits"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,41 +14,34 @@ const (
 	// wake-up at both ends (journal/benchmark-method.md).
 	largeSegmentBytes  = 4 * segmentBytes
 	maxSegmentDuration = 250 * time.Microsecond
-	// minPooledBytes keeps a segment's memory within four times its length.
-	minPooledBytes = segmentBytes / 4
 	// segmentOverheadBytes approximates the memory of a segment beyond its data.
 	segmentOverheadBytes = 64
 )
 
-// segmentBuffers holds a pool of *[]byte for each segment size.
-var segmentBuffers = map[int]*sync.Pool{segmentBytes: {}, largeSegmentBytes: {}}
+// segmentBuffers holds a pool of *[]byte for each power of two. A real network causes no garbage collections.
+var segmentBuffers [bits.UintSize]sync.Pool
 
+func getSegmentPool(sizeBytes int) *sync.Pool { return &segmentBuffers[bits.Len(uint(sizeBytes-1))] }
+
+// takeSegmentBuffer rounds sizeBytes, which is positive, up to a power of two.
 func takeSegmentBuffer(sizeBytes int) *[]byte {
-	if buffer, isPooled := segmentBuffers[sizeBytes].Get().(*[]byte); isPooled {
+	if buffer, isPooled := getSegmentPool(sizeBytes).Get().(*[]byte); isPooled {
 		return buffer
 	}
-	buffer := make([]byte, sizeBytes)
-	return &buffer
+	return new(make([]byte, 1<<bits.Len(uint(sizeBytes-1))))
 }
 
 // segment is a part of a byte stream that must not be delivered before dueAt.
 type segment struct {
 	data []byte
-	// buffer backs data; nil if data is not pooled.
+	// buffer backs data.
 	buffer *[]byte
 	dueAt  time.Time
 }
 
-// copySegment copies data, which is at most largeSegmentBytes long.
+// copySegment copies data, which is not empty.
 func copySegment(data []byte, dueAt time.Time) segment {
-	if len(data) < minPooledBytes {
-		return segment{data: bytes.Clone(data), dueAt: dueAt}
-	}
-	sizeBytes := segmentBytes
-	if len(data) > segmentBytes {
-		sizeBytes = largeSegmentBytes
-	}
-	buffer := takeSegmentBuffer(sizeBytes)
+	buffer := takeSegmentBuffer(len(data))
 	return segment{data: (*buffer)[:copy(*buffer, data)], buffer: buffer, dueAt: dueAt}
 }
 
@@ -110,11 +104,8 @@ func (l *delayLine) consumeBytes(byteCount int) []byte {
 	first.data = first.data[byteCount:]
 	l.sizeBytes -= byteCount
 	if len(first.data) == 0 {
-		if first.buffer != nil {
-			segmentBuffers[len(*first.buffer)].Put(first.buffer)
-		}
-		*first = segment{}
-		l.segments = l.segments[1:]
+		getSegmentPool(len(*first.buffer)).Put(first.buffer)
+		l.segments = slices.Delete(l.segments, 0, 1)
 		l.sizeBytes -= segmentOverheadBytes
 	}
 	l.changed.Broadcast()
