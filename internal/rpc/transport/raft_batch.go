@@ -51,8 +51,8 @@ func (b *raftBatch) decodeMessages(encoded []byte) error {
 	b.messages = b.messages[:0]
 	for len(encoded) > 0 {
 		number, wireType, fieldBytes := protowire.ConsumeField(encoded)
-		if fieldBytes < 0 {
-			return fmt.Errorf("decode a batch of Raft messages: %w", protowire.ParseError(fieldBytes))
+		if fieldBytes < 0 || !number.IsValid() {
+			return fmt.Errorf("decode a batch of Raft messages: the field at %d bytes from its end is malformed", len(encoded))
 		}
 		if number == messagesField && wireType == protowire.BytesType {
 			_, _, tagBytes := protowire.ConsumeTag(encoded)
