@@ -20,9 +20,19 @@ type bufferBlock [bufferBlockBytes]byte
 
 var bufferBlockPool = sync.Pool{New: func() any { return new(bufferBlock) }}
 
+// Content is the bytes of a file. *Buffer implements it.
+type Content interface {
+	io.ReaderAt
+	Size() int64
+}
+
 // Buffer is an exported file in pooled memory. The zero value is empty. ReadAt is safe for concurrent use, but not
 // with Write or Release.
 type Buffer struct {
+	// BlockSizes may be set by the exporter of a chunk. It divides the start of the file into blocks that can be decoded without
+	// the later bytes, and the rest must be small. Receivers then check the chunk while it arrives; see bulk.ChunkSummarizer.
+	BlockSizes []uint32
+
 	// Every block but the last is full.
 	blocks []*bufferBlock
 	size   int64

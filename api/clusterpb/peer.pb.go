@@ -2372,7 +2372,10 @@ type ExportResponse struct {
 	// Set instead of transfer: no export that starts from range.start to before this key can succeed.
 	NextReadableKey []byte `protobuf:"bytes,3,opt,name=next_readable_key,json=nextReadableKey,proto3" json:"next_readable_key,omitempty"`
 	// The keys before next_readable_key whose value or deletion the exporter can still read, in order.
-	NewerRecords  []*messagepb.Mutation `protobuf:"bytes,4,rep,name=newer_records,json=newerRecords,proto3" json:"newer_records,omitempty"`
+	NewerRecords []*messagepb.Mutation `protobuf:"bytes,4,rep,name=newer_records,json=newerRecords,proto3" json:"newer_records,omitempty"`
+	// The sizes of the consecutive blocks at the start of a chunk's staged file, each of which can be decoded without the
+	// later bytes. It may be empty.
+	BlockSizes    []uint32 `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2431,6 +2434,13 @@ func (x *ExportResponse) GetNextReadableKey() []byte {
 func (x *ExportResponse) GetNewerRecords() []*messagepb.Mutation {
 	if x != nil {
 		return x.NewerRecords
+	}
+	return nil
+}
+
+func (x *ExportResponse) GetBlockSizes() []uint32 {
+	if x != nil {
+		return x.BlockSizes
 	}
 	return nil
 }
@@ -2561,7 +2571,9 @@ type StageFileRequest struct {
 	ForwarderTimeoutMs uint64 `protobuf:"varint,520,opt,name=forwarder_timeout_ms,json=forwarderTimeoutMs,proto3" json:"forwarder_timeout_ms,omitempty"`
 	// The chunk that has this file. If it is set, the call fails unless the file's records are in the chunk's range and
 	// have its summary. A node of the fourth release or earlier ignores it, and checks only the file's checksum.
-	Chunk         *Chunk `protobuf:"bytes,11,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Chunk *Chunk `protobuf:"bytes,11,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// As in ExportResponse. The node then checks the chunk while it arrives, instead of reading it from its disk.
+	BlockSizes    []uint32 `protobuf:"varint,12,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2669,6 +2681,13 @@ func (x *StageFileRequest) GetForwarderTimeoutMs() uint64 {
 func (x *StageFileRequest) GetChunk() *Chunk {
 	if x != nil {
 		return x.Chunk
+	}
+	return nil
+}
+
+func (x *StageFileRequest) GetBlockSizes() []uint32 {
+	if x != nil {
+		return x.BlockSizes
 	}
 	return nil
 }
@@ -3261,18 +3280,20 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"maxThrough\x12L\n" +
 	"\x0fsnapshot_bounds\x18\x03 \x03(\v2#.bulkmover.cluster.v1.SnapshotBoundR\x0esnapshotBounds\x12!\n" +
 	"\fresults_from\x18\x04 \x01(\x04R\vresultsFromB\x06\n" +
-	"\x04kind\"\xed\x01\n" +
+	"\x04kind\"\x8e\x02\n" +
 	"\x0eExportResponse\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1e.bulkmover.cluster.v1.TransferR\btransfer\x126\n" +
 	"\x05state\x18\x02 \x01(\v2 .bulkmover.cluster.v1.StoreStateR\x05state\x12*\n" +
 	"\x11next_readable_key\x18\x03 \x01(\fR\x0fnextReadableKey\x12;\n" +
-	"\rnewer_records\x18\x04 \x03(\v2\x16.bulkmover.v1.MutationR\fnewerRecords\"F\n" +
+	"\rnewer_records\x18\x04 \x03(\v2\x16.bulkmover.v1.MutationR\fnewerRecords\x12\x1f\n" +
+	"\vblock_sizes\x18\x05 \x03(\rR\n" +
+	"blockSizes\"F\n" +
 	"\x14ReleaseExportRequest\x12.\n" +
 	"\x04file\x18\x01 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\"`\n" +
 	"\x12EncodedPeerAddress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1b\n" +
-	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\xb9\x04\n" +
+	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\xda\x04\n" +
 	"\x10StageFileRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12.\n" +
 	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12@\n" +
@@ -3285,7 +3306,9 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\fis_forwarded\x18\n" +
 	" \x01(\bR\visForwarded\x121\n" +
 	"\x14forwarder_timeout_ms\x18\x88\x04 \x01(\x04R\x12forwarderTimeoutMs\x121\n" +
-	"\x05chunk\x18\v \x01(\v2\x1b.bulkmover.cluster.v1.ChunkR\x05chunkJ\x04\b\x03\x10\x04\"e\n" +
+	"\x05chunk\x18\v \x01(\v2\x1b.bulkmover.cluster.v1.ChunkR\x05chunk\x12\x1f\n" +
+	"\vblock_sizes\x18\f \x03(\rR\n" +
+	"blockSizesJ\x04\b\x03\x10\x04\"e\n" +
 	"\x17LimitStagingRateRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12/\n" +
 	"\x14max_bytes_per_second\x18\x02 \x01(\x04R\x11maxBytesPerSecond\"\x96\x01\n" +

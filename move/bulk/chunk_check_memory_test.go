@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,32 +9,32 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move"
 	"github.com/porchester-graph/bulkmover/move/pacing"
-	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
-func TestCopiesLeaveMemoryForAnExport(t *testing.T) {
-	block := make([]byte, 1<<20)
-	for _, memoryBytes := range []int64{64 << 20, 128 << 20, 192 << 20, 512 << 20} {
-		service := NewService(Config{MemoryBytes: memoryBytes, ComputeChunkSummary: summarizeAsOneRecord})
-		check := service.newChunkCheck(&clusterpb.StageFileRequest{Chunk: &clusterpb.Chunk{}})
-		_, err := check.teeContent(func() (io.ReadCloser, error) { return io.NopCloser(nil), nil })()
-		requireNoError(t, err)
-		for check.content != nil {
-			_, err := check.Write(block)
-			requireNoError(t, err)
-			if availableBytes := service.chunkBudget.availableBytes; availableBytes < transfer.MaxChunkFileBytes {
-				t.Errorf("with MemoryBytes %d, a copy of %d bytes leaves %d bytes; expected at least %d",
-					memoryBytes, check.reservedBytes, availableBytes, transfer.MaxChunkFileBytes)
-				check.releaseCopy()
-			}
+func TestCheckOfADownloadNeedsNeitherExportMemoryNorAReread(t *testing.T) {
+	holder, receiver, file := startNode(t, 1, nil), startNode(t, 2, nil), newTestFile(1, 3*rereadStepBytes)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	requireNoError(t, receiver.moveRereadSlot.Acquire(ctx, 1))
+	initialBytes := receiver.chunkBudget.availableBytes
+	receiver.config.ComputeChunkSummary = func(
+		ctx context.Context, content move.Content, blockSizes []uint32, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
+	) (*clusterpb.Summary, error) {
+		summary, err := summarizeAsOneRecord(ctx, content, blockSizes, keyRange, pacer)
+		if availableBytes := receiver.chunkBudget.availableBytes; availableBytes != initialBytes {
+			t.Errorf("the check leaves %d of %d bytes to exports", availableBytes, initialBytes)
 		}
-		service.Close()
+		return summary, err
 	}
+	holder.holdFile(file)
+	request := holder.newRequest(file)
+	request.Chunk = &clusterpb.Chunk{File: file.File, Summary: summarizeValue(file.content)}
+	request.BlockSizes = []uint32{rereadStepBytes, rereadStepBytes}
+	requireNoError(t, receiver.StageFile(ctx, request, new(atomic.Uint64)))
 }
 
 func TestRepairDoesNotWaitForTheRereadOfAMove(t *testing.T) {
 	holder, receiver := startNode(t, 1, nil), startNode(t, 2, nil)
-	receiver.copyHeadroomBytes = receiver.chunkBudget.availableBytes // Every check rereads its file.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	stageChunk := func(file testFile, priority clusterpb.Priority) error {
@@ -47,12 +46,12 @@ func TestRepairDoesNotWaitForTheRereadOfAMove(t *testing.T) {
 	// The repair runs inside the move's check, which holds its reread slot.
 	checkCount := 0
 	receiver.config.ComputeChunkSummary = func(
-		ctx context.Context, content *move.Buffer, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
+		ctx context.Context, content move.Content, blockSizes []uint32, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
 	) (*clusterpb.Summary, error) {
 		if checkCount++; checkCount == 1 {
 			requireNoError(t, stageChunk(newTestFile(2, 100), clusterpb.Priority_PRIORITY_REPAIR))
 		}
-		return summarizeAsOneRecord(ctx, content, keyRange, pacer)
+		return summarizeAsOneRecord(ctx, content, blockSizes, keyRange, pacer)
 	}
 	requireNoError(t, stageChunk(newTestFile(1, 100), clusterpb.Priority_PRIORITY_MOVE))
 	if checkCount != 2 {

@@ -234,7 +234,11 @@ func buildExport(
 		buffer.Release()
 		return nil, nil, err
 	}
-	return &clusterpb.ExportResponse{Transfer: exported, State: state}, buffer, nil
+	response := &clusterpb.ExportResponse{Transfer: exported, State: state}
+	if buffer != nil {
+		response.BlockSizes = buffer.BlockSizes
+	}
+	return response, buffer, nil
 }
 
 // holdFile takes ownership of buffer. It requires e.mutex.

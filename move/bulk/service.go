@@ -12,7 +12,6 @@ import (
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
 	"github.com/porchester-graph/bulkmover/move/pacing"
 	"github.com/porchester-graph/bulkmover/move/staging"
-	"github.com/porchester-graph/bulkmover/move/transfer"
 )
 
 // These divide Config.MemoryBytes. More than the maximums would stay unused by the transfers' windows.
@@ -67,8 +66,6 @@ type Service struct {
 	// A check that reads its chunk from the disk into memory holds one of these. A move's reread is paced at a lower
 	// priority, so repairs have their own slot.
 	moveRereadSlot, repairRereadSlot *semaphore.Weighted
-	// copyHeadroomBytes is the part of the chunks' memory that the copies for checks leave to exports. It admits the largest export.
-	copyHeadroomBytes int64
 	// receiveMemoryBytes is divided among the downloadCount downloads in progress.
 	receiveMemoryBytes int64
 	downloadCount      atomic.Int64
@@ -87,7 +84,6 @@ func NewService(config Config) *Service {
 		connections:        &connectionPool{network: config.Network, descriptors: config.Descriptors},
 		receiveMemoryBytes: min(receiveMemoryEighths*eighthBytes, maxReceiveMemoryBytes),
 		moveRereadSlot:     semaphore.NewWeighted(1), repairRereadSlot: semaphore.NewWeighted(1),
-		copyHeadroomBytes: max(exportBytes/4, transfer.MaxChunkFileBytes),
 	}
 }
 
@@ -114,8 +110,8 @@ func (s *Service) StageFile(
 		return s.startDownload(ctx, request, arrivedBytes), nil
 	}
 	check := s.newChunkCheck(request)
-	defer check.releaseCopy()
-	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, check.teeContent(open), s.config.Budget.NewWritePacer(request))
+	defer check.closeStream()
+	err := s.config.Staging.Stage(ctx, request.StoreId, request.File, check.teeContent(ctx, open), s.config.Budget.NewWritePacer(request))
 	if request.IsForwarded {
 		s.forwarding.offered.Broadcast() // A receiver that has come after the download reads the staged file.
 	}

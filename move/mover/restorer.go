@@ -21,7 +21,9 @@ type Restorer struct{ window }
 
 // NewRestorer returns a restorer for the incoming move spec.Id of spec.Destination. Of the options only MaxRate applies.
 func NewRestorer(calls *transfer.Calls, spec *clusterpb.MoveSpec) *Restorer {
-	return &Restorer{newWindow(calls, Config{}, &clusterpb.OutgoingMove{Spec: spec, StoreId: spec.Id})}
+	r := &Restorer{newWindow(calls, Config{}, &clusterpb.OutgoingMove{Spec: spec, StoreId: spec.Id})}
+	r.hasUploadedChunks = true
+	return r
 }
 
 // Step reacts to the results delivered since the previous Step. totalBytes is the logical size of all chunks. It returns

@@ -57,6 +57,8 @@ type window struct {
 	calls  *transfer.Calls
 	config Config
 	move   *clusterpb.OutgoingMove
+	// hasUploadedChunks is true if a destination replica computes each chunk's summary when it receives the upload.
+	hasUploadedChunks bool
 
 	destination destination
 	// session is nil until the destination has begun the move.
@@ -80,7 +82,7 @@ func (w *window) startSession(storeID, lastIndex uint64) {
 	w.destination.resumeIndex = lastIndex
 	w.session = transfer.NewSession(w.calls, transfer.SessionConfig{
 		ExporterStoreID: w.move.StoreId, ReceiverStoreID: storeID, Priority: clusterpb.Priority_PRIORITY_MOVE,
-		InlineChunkCount: w.config.LogChunkCount, IsDirect: w.config.IsDirect,
+		InlineChunkCount: w.config.LogChunkCount, IsDirect: w.config.IsDirect, ExportersCheckChunks: w.hasUploadedChunks,
 	})
 	w.session.OnExport = w.chargeRateLimit
 }

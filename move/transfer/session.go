@@ -106,6 +106,8 @@ type SessionConfig struct {
 	InlineChunkCount int
 	// IsDirect makes every exporter, the spared one included, send its chunks to every receiver itself.
 	IsDirect bool
+	// ExportersCheckChunks means that each exporter is a receiver, and has computed the summary from the chunk's file.
+	ExportersCheckChunks bool
 }
 
 // Position is the receiver's checkpoint, as last known.
@@ -326,7 +328,7 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 	item.minIndex = response.State.AppliedIndex
 	s.latestIndex = max(s.latestIndex, item.minIndex)
 	if item.IsChunk() {
-		item.keyRange = item.Transfer.Chunks[0].Range
+		item.keyRange, item.isChecked = item.Transfer.Chunks[0].Range, s.config.ExportersCheckChunks
 		s.exportedChunkBytes += item.Transfer.Chunks[0].File.GetSize()
 	} else {
 		clear(s.belowFloor)
@@ -335,7 +337,7 @@ func (s *Session) acceptExport(item *Item, response *clusterpb.ExportResponse) {
 			item.minIndex)
 	}
 	for _, file := range item.Transfer.ListStagedFiles() {
-		s.startStaging(item, file)
+		s.startStaging(item, file, response.BlockSizes)
 	}
 	if s.OnExport != nil {
 		s.OnExport(item)

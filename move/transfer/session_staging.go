@@ -121,7 +121,7 @@ func (s *Session) GetReceiverSlowness(address clusterpb.PeerAddress) float64 {
 func (s *Session) GetPeakDownloadRate() float64 { return s.peakDownloadRate.getBytesPerSecond() }
 
 // startStaging makes every receiver download file, which the exporter holds for item.
-func (s *Session) startStaging(item *Item, file *clusterpb.File) {
+func (s *Session) startStaging(item *Item, file *clusterpb.File, blockSizes []uint32) {
 	item.heldFile = file
 	senders := s.selectSenders(item)
 	for _, address := range s.receivers {
@@ -131,8 +131,8 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File) {
 			LogicalBytes: item.GetLogicalBytes(),
 			IsForwarded:  slices.Contains(slices.Collect(maps.Values(senders)), address),
 		}
-		if item.IsChunk() && (address != s.ReceivingLeader || len(s.receivers) <= minCheckingReceiverCount) {
-			request.Chunk = item.Transfer.Chunks[0]
+		if item.IsChunk() && !item.isChecked && (address != s.ReceivingLeader || len(s.receivers) <= minCheckingReceiverCount) {
+			request.Chunk, request.BlockSizes = item.Transfer.Chunks[0], blockSizes
 		}
 		if senders[address] != item.exporter {
 			request.Forwarder, request.ForwarderTimeoutMs = senders[address].Encode(), s.selectForwarderTimeoutMs()
@@ -165,7 +165,7 @@ func (s *Session) renewStagedFiles(item *Item) {
 		case age >= renewalInterval && !s.calls.IsOutstanding(stage.renewalCallID):
 			sentAt, request := s.calls.Now, proto.CloneOf(stage.request)
 			request.MaxBytesPerSecond, request.Forwarder, request.IsForwarded = s.MaxBytesPerSecond, nil, false
-			request.Chunk = nil // One check of the file with this checksum suffices.
+			request.Chunk, request.BlockSizes = nil, nil // One check of the file with this checksum suffices.
 			stage.renewalCallID = StartCall(s.calls, stage.address, request, metadataCallTimeout,
 				func(_ *messagepb.Empty, err error) { stage.isStaged, stage.renewedAt = err == nil, sentAt })
 		}

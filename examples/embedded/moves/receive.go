@@ -65,7 +65,7 @@ func (s *store) writeChunk(chunk *clusterpb.Chunk, getPath move.PathFunc) error 
 
 // computeChunkSummary is a bulk.ChunkSummarizer.
 func computeChunkSummary(
-	ctx context.Context, content *move.Buffer, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
+	ctx context.Context, content move.Content, _ []uint32, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
 ) (*clusterpb.Summary, error) {
 	encoded := make([]byte, content.Size())
 	if _, err := content.ReadAt(encoded, 0); err != nil {

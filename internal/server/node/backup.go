@@ -121,7 +121,7 @@ func (s backupServer) holdUploadedChunk(
 		if err := receive(request, content); err != nil {
 			return err
 		}
-		chunk.Summary, err = partition.ComputeChunkSummary(ctx, content, chunk.Range, s.budget.NewReadPacer(request))
+		chunk.Summary, err = partition.ComputeChunkSummary(ctx, content, nil, chunk.Range, s.budget.NewReadPacer(request))
 		if err != nil && ctx.Err() == nil {
 			return bulkmoverpb.NewInvalid("file %s: %v", chunk.File.FormatChecksum(), err)
 		}

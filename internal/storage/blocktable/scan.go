@@ -30,27 +30,55 @@ func (f readerFile) ReadRange(memory *[]byte, offset int64, sizeBytes, _ int) ([
 	return *memory, nil
 }
 
-// scanner is the state of one ScanTable.
-type scanner struct {
+// Scanner visits the entries of a table that is to be ingested. It fails unless their keys ascend within its bounds, and
+// each is a set or a deletion that has sequence number 0, and that Pebble's reader would return unchanged. It does not read
+// the table's properties. One goroutine uses it.
+type Scanner struct {
+	file       readerFile
 	start, end []byte
 	visit      func(key, value []byte, isDeleted bool) error
+	memory     []byte
 	block      dataBlock
+	// leadingBlocks have been scanned before the index was read.
+	leadingBlocks []block.Handle
 	// previousKey is that of the latest visited entry.
 	previousKey []byte
 }
 
-// ScanTable visits the entries of a table that is to be ingested. It fails unless their keys ascend within [start, end), and
-// each is a set or a deletion that has sequence number 0, and that Pebble's reader would return unchanged. It does not read
-// the table's properties. The arguments of visit are valid only during its call.
-func ScanTable(source io.ReaderAt, sizeBytes int64, start, end []byte, visit func(key, value []byte, isDeleted bool) error) error {
-	var memory []byte
-	file, s := readerFile{source, sizeBytes}, &scanner{start: start, end: end, visit: visit}
-	handles, err := Table{File: file}.ListDataBlocks(&memory)
+// NewScanner returns a scanner for keys in [start, end). The arguments of visit are valid only during its call.
+func NewScanner(source io.ReaderAt, sizeBytes int64, start, end []byte, visit func(key, value []byte, isDeleted bool) error) *Scanner {
+	return &Scanner{file: readerFile{source, sizeBytes}, start: start, end: end, visit: visit}
+}
+
+// ScanLeadingBlocks scans consecutive blocks from offset 0, and reads nothing else. It may precede ScanRemainingBlocks once.
+func (s *Scanner) ScanLeadingBlocks(blockSizes []uint32) error {
+	s.leadingBlocks = make([]block.Handle, 0, len(blockSizes))
+	var offset uint64
+	for _, sizeBytes := range blockSizes {
+		if sizeBytes < block.TrailerLen || offset+uint64(sizeBytes) > uint64(s.file.sizeBytes) {
+			return fmt.Errorf("a table of %d bytes has no block of %d bytes at offset %d", s.file.sizeBytes, sizeBytes, offset)
+		}
+		s.leadingBlocks = append(s.leadingBlocks, block.Handle{Offset: offset, Length: uint64(sizeBytes - block.TrailerLen)})
+		offset += uint64(sizeBytes)
+	}
+	return s.scanBlocks(s.leadingBlocks)
+}
+
+// ScanRemainingBlocks reads the index, and scans its blocks after the leading ones. It fails unless the index starts with those.
+func (s *Scanner) ScanRemainingBlocks() error {
+	handles, err := Table{File: s.file}.ListDataBlocks(&s.memory)
 	if err != nil {
 		return err
 	}
+	if !slices.Equal(handles[:min(len(handles), len(s.leadingBlocks))], s.leadingBlocks) {
+		return fmt.Errorf("the index of %d blocks does not start with the %d scanned ones", len(handles), len(s.leadingBlocks))
+	}
+	return s.scanBlocks(handles[len(s.leadingBlocks):])
+}
+
+func (s *Scanner) scanBlocks(handles []block.Handle) error {
 	for _, handle := range handles {
-		stored, err := file.ReadRange(&memory, int64(handle.Offset), int(handle.Length)+block.TrailerLen, 0)
+		stored, err := s.file.ReadRange(&s.memory, int64(handle.Offset), int(handle.Length)+block.TrailerLen, 0)
 		if err != nil {
 			return err
 		}
@@ -65,7 +93,7 @@ func ScanTable(source io.ReaderAt, sizeBytes int64, start, end []byte, visit fun
 }
 
 // loadBlock checks the bounds of a block, and the columns that visitEntries does not read.
-func (s *scanner) loadBlock(stored []byte) error {
+func (s *Scanner) loadBlock(stored []byte) error {
 	b := &s.block
 	if err := b.load(stored); err != nil {
 		return err
@@ -88,7 +116,7 @@ func (s *scanner) loadBlock(stored []byte) error {
 	return nil
 }
 
-func (s *scanner) visitEntries() error {
+func (s *Scanner) visitEntries() error {
 	b := &s.block
 	for hasRow := true; hasRow; hasRow = b.advance() {
 		key, trailer := b.keyIterator.Buf, b.trailers.At(b.rowIndex)

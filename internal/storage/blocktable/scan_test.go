@@ -15,12 +15,12 @@ import (
 // scanRecords returns a deletion as an empty value, and the number of deletions.
 func scanRecords(file memoryFile, start, end string) (records map[string]string, deletionCount int, _ error) {
 	records = map[string]string{}
-	err := ScanTable(bytes.NewReader(file), int64(len(file)), []byte(start), []byte(end), func(key, value []byte, isDeleted bool) error {
+	err := NewScanner(bytes.NewReader(file), int64(len(file)), []byte(start), []byte(end), func(key, value []byte, isDeleted bool) error {
 		if records[string(key)] = string(value); isDeleted {
 			deletionCount++
 		}
 		return nil
-	})
+	}).ScanRemainingBlocks()
 	return records, deletionCount, err
 }
 
@@ -96,6 +96,38 @@ func TestScanRefusesBlocksOutOfOrder(t *testing.T) {
 		altered := append(append(bytes.Clone(blocks[0]), blocks[1]...), file[getEndOffset(handles[1]):]...)
 		if _, _, err := scanRecords(altered, "a", "z"); err == nil || !strings.Contains(err.Error(), "follows") {
 			t.Errorf("the scan returned %v; expected an error about the order of the keys", err)
+		}
+	}
+}
+
+func TestScanRefusesLeadingBlocksThatTheIndexDoesNotStartWith(t *testing.T) {
+	t.Parallel()
+	_, options := newOptions(1)
+	file := writeTable(t, options, map[string]string{"b": "1", "c": "2"})
+	handles, err := Table{File: file}.ListDataBlocks(new([]byte))
+	requireNoError(t, err)
+	blockBytes := uint32(handles[1].Offset)
+	unindexed := writeTable(t, options, map[string]string{"b": "1"})
+	for name, test := range map[string]struct {
+		blockSizes []uint32
+		indexed    memoryFile
+		isValid    bool
+	}{
+		"no block": {nil, file, true}, "one block": {[]uint32{blockBytes}, file, true}, "all": {[]uint32{blockBytes, blockBytes}, file, true},
+		"empty block": {[]uint32{0}, file, false}, "wrong size": {[]uint32{blockBytes + 1}, file, false},
+		"past the end": {[]uint32{1 << 31}, file, false}, "not in the index": {[]uint32{blockBytes, blockBytes}, unindexed, false},
+	} {
+		var keys string
+		scanner := NewScanner(bytes.NewReader(file), int64(len(file)), nil, []byte("z"), func(key, _ []byte, _ bool) error {
+			keys += string(key)
+			return nil
+		})
+		if err = scanner.ScanLeadingBlocks(test.blockSizes); err == nil {
+			scanner.file = readerFile{bytes.NewReader(test.indexed), int64(len(test.indexed))}
+			err = scanner.ScanRemainingBlocks()
+		}
+		if (err == nil) != test.isValid || test.isValid && keys != "bc" {
+			t.Errorf("%s: the scan returned the keys %q and %v; isValid is %t", name, keys, err, test.isValid)
 		}
 	}
 }

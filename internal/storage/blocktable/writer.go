@@ -50,6 +50,8 @@ type Writer struct {
 	lastHandle block.Handle
 	lastKey    []byte
 	separator  []byte
+	// dataBlockSizes includes the trailers.
+	dataBlockSizes []uint32
 
 	index colblk.IndexBlockWriter
 	// indexPartitions are written after the data blocks. indexBytes is their size, with their entries in the root index.
@@ -81,6 +83,9 @@ func (w *Writer) IsEmpty() bool { return w.err == nil && w.blockCount == 0 && w.
 func (w *Writer) EstimateSize() int {
 	return int(w.sizeBytes) + w.blockBytes + len(w.lastKey) + w.maxKeyBytes + w.indexBytes + w.index.Size() + metadataBytes
 }
+
+// GetDataBlockSizes returns the stored sizes of the finished data blocks, which are consecutive from offset 0.
+func (w *Writer) GetDataBlockSizes() []uint32 { return w.dataBlockSizes }
 
 // AddRecord fails unless key is above every earlier one. It retains neither argument.
 func (w *Writer) AddRecord(key, value []byte) error {
@@ -153,6 +158,7 @@ func (w *Writer) recordDataBlock(written *dataBlock, handle block.Handle) {
 		w.visitWritten(key, value)
 	}
 	w.lastHandle, w.lastKey = handle, append(w.lastKey[:0], written.keyIterator.Buf...)
+	w.dataBlockSizes = append(w.dataBlockSizes, uint32(handle.Length)+block.TrailerLen)
 	w.blockCount, w.entryCount = w.blockCount+1, w.entryCount+uint64(written.rowCount)
 }
 

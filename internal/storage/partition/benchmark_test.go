@@ -185,7 +185,7 @@ func BenchmarkComputeChunkSummary(b *testing.B) {
 		for b.Loop() {
 			content := &move.Buffer{}
 			_, _ = content.Write(encoded)
-			summary, err := ComputeChunkSummary(b.Context(), content, chunk.Range, unpaced)
+			summary, err := ComputeChunkSummary(b.Context(), content, exported.BlockSizes, chunk.Range, unpaced)
 			content.Release()
 			if requireNoError(b, err); !summary.HasSameRecords(chunk.Summary) {
 				b.Fatalf("the summary is {%v}, expected {%v}", summary, chunk.Summary)

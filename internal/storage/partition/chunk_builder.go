@@ -48,6 +48,7 @@ func (b *ChunkBuilder) Finish(keyRange *clusterpb.KeyRange) (_ *clusterpb.Chunk,
 		return nil, nil, err
 	}
 	b.digests.AddTo(chunk.Summary)
+	b.buffer.BlockSizes = b.writer.GetDataBlockSizes()
 	chunk.File, buffer, b.buffer = b.buffer.DescribeFile(), b.buffer, nil
 	return chunk, buffer, nil
 }

@@ -29,7 +29,7 @@ var getTableEngine = sync.OnceValue(func() *Engine {
 // ScanExternalTable visits the records and deletions of a transfer file from outside the cluster, in key order. It
 // fails for a table that no exporter could have built. The key and value are valid only during the call.
 func ScanExternalTable(source io.ReaderAt, size int64, visit func(key, value []byte, isDeleted bool) error) error {
-	return scanExternalEntries(source, size, &clusterpb.KeyRange{}, func(dataKey, value []byte, isDeleted bool) error {
+	return scanExternalEntries(tableInput{source, size}, nil, &clusterpb.KeyRange{}, func(dataKey, value []byte, isDeleted bool) error {
 		if err := bulkmoverpb.ValidateRecord(decodeDataKey(dataKey), value); err != nil {
 			return err
 		}
@@ -39,7 +39,11 @@ func ScanExternalTable(source io.ReaderAt, size int64, visit func(key, value []b
 
 // ScanExternalChunk is ScanExternalTable for the file of a chunk with keyRange, which has no deletions.
 func ScanExternalChunk(source io.ReaderAt, size int64, keyRange *clusterpb.KeyRange, visit func(key, value []byte) error) error {
-	return scanExternalEntries(source, size, keyRange, func(dataKey, value []byte, isDeleted bool) error {
+	return scanChunkRecords(tableInput{source, size}, nil, keyRange, visit)
+}
+
+func scanChunkRecords(input tableInput, blockSizes []uint32, keyRange *clusterpb.KeyRange, visit func(key, value []byte) error) error {
+	return scanExternalEntries(input, blockSizes, keyRange, func(dataKey, value []byte, isDeleted bool) error {
 		key := decodeDataKey(dataKey)
 		if isDeleted {
 			return fmt.Errorf("table entry %.64q is not a record in [%.64q, %.64q)", key, keyRange.GetStart(), keyRange.GetEnd())
@@ -51,9 +55,10 @@ func ScanExternalChunk(source io.ReaderAt, size int64, keyRange *clusterpb.KeyRa
 	})
 }
 
-// scanExternalEntries checks the table's metadata with Pebble's reader, which is half as fast for its entries.
+// scanExternalEntries first reads the blocks of blockSizes in order. It uses Pebble's reader only for the table's metadata,
+// because that is slower for entries.
 func scanExternalEntries(
-	source io.ReaderAt, size int64, keyRange *clusterpb.KeyRange, visit func(dataKey, value []byte, isDeleted bool) error,
+	input tableInput, blockSizes []uint32, keyRange *clusterpb.KeyRange, visit func(dataKey, value []byte, isDeleted bool) error,
 ) (err error) {
 	defer func() {
 		// Pebble trusts the structure of a block that has a valid checksum.
@@ -61,7 +66,12 @@ func scanExternalEntries(
 			err = fmt.Errorf("the table is malformed: %v", cause)
 		}
 	}()
-	reader, err := getTableEngine().openTableReader(tableInput{source, size})
+	bounds := newDataBounds(keyRange.GetStart(), keyRange.GetEnd())
+	scanner := blocktable.NewScanner(input.source, input.size, bounds.LowerBound, bounds.UpperBound, visit)
+	if err := scanner.ScanLeadingBlocks(blockSizes); err != nil {
+		return err
+	}
+	reader, err := getTableEngine().openTableReader(input)
 	if err != nil {
 		return err
 	}
@@ -69,19 +79,18 @@ func scanExternalEntries(
 	if reader.Attributes&^sstable.AttributeTwoLevelIndex != sstable.AttributePointKeys {
 		return fmt.Errorf("the table has the attributes %s, expected only point keys", reader.Attributes)
 	}
-	bounds := newDataBounds(keyRange.GetStart(), keyRange.GetEnd())
-	return blocktable.ScanTable(source, size, bounds.LowerBound, bounds.UpperBound, visit)
+	return scanner.ScanRemainingBlocks()
 }
 
 // ComputeChunkSummary checks the file of a chunk with keyRange as ScanExternalChunk does, and returns the summary of its
-// records.
+// records. It is a bulk.ChunkSummarizer.
 func ComputeChunkSummary(
-	ctx context.Context, content *move.Buffer, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
+	ctx context.Context, content move.Content, blockSizes []uint32, keyRange *clusterpb.KeyRange, pacer pacing.Pacer,
 ) (*clusterpb.Summary, error) {
 	var digests digest.Batch
 	var unmeteredBytes int
 	summary, meter := &clusterpb.Summary{}, &pacingMeter{ctx: ctx, pacer: pacer}
-	err := ScanExternalChunk(meteredReader{content, meter}, content.Size(), keyRange, func(key, value []byte) error {
+	err := scanChunkRecords(tableInput{meteredReader{content, meter}, content.Size()}, blockSizes, keyRange, func(key, value []byte) error {
 		digests.AddRecord(key, value)
 		if unmeteredBytes += len(key) + len(value); unmeteredBytes < yieldStepBytes {
 			return nil
