@@ -66,7 +66,7 @@ func (g *signalGuard) addPause(tick int64, requests, unsettledRequests histogram
 		// The stall began before the pause, so it shows neither cause.
 		return
 	}
-	g.delays.addPause(summary.measureSlowness(&requests))
+	g.delays.addPause(summary.estimateDelay(measureQuantiles(&requests)))
 	// A stall that is too rare to set the p99, such as a garbage collection, also occurs in some pauses.
 	if isMostlySlow && (g.stalls.isSuspicious() || g.delays.isHarmContinuous()) {
 		g.acceptOtherCause(tick, requests)

@@ -20,14 +20,12 @@ const (
 	// The start of bulk work causes stalls that do not recur, as the heap grows. A first reduction therefore judges
 	// the evidence as if it had startWindowCount more windows without any.
 	startWindowCount = 80
-	// With noisyWindowCount slow windows among the baseline's recent ones, no stall is attributed to bulk work.
-	noisyWindowCount = 2
 	// Evidence decays by 1/evidenceWindows in each window.
 	evidenceWindows = 300
 	// One reduction leaves between these shares of the rate.
 	minReduction, maxReduction = 0.5, 0.92
-	// These replace minReduction and targetStalledShare once a reduction has made the stalls rarer, and no recent pause is
-	// slow. The lower share makes up for the stalls before that.
+	// These replace minReduction and targetStalledShare once a reduction has made the stalls rarer. The lower
+	// share makes up for the stalls before that.
 	minAttributedReduction, attributedStalledShare = 0.3, 0.0038
 	// The limit is at least minStallBytesPerSecond, because the attribution is only probable.
 	minStallBytesPerSecond = 16 << 20
@@ -63,7 +61,7 @@ func (e *evidence) addWindow(window *busyWindow, excessCount float64, beginsStal
 }
 
 // stallGuard limits bulk work by rare stalls. They must be absent from enough of the baseline, and must become rarer
-// with the rate. Otherwise the reduction is reverted.
+// with the rate. Otherwise the reduction is reverted. On a noisy host, no stall is attributed to bulk work.
 type stallGuard struct {
 	// limit is in bytes per second, or +Inf.
 	limit float64
@@ -97,7 +95,7 @@ func (g *stallGuard) getJudgedShare() float64 {
 
 // addWindow reports whether a reduction has shown that the stalls have another cause.
 func (g *stallGuard) addWindow(window *busyWindow, baseline baselineSummary) (hasOtherCause bool) {
-	if baseline.slowWindowCount >= noisyWindowCount {
+	if baseline.isNoisy {
 		*g = newStallGuard()
 		return false
 	}
@@ -151,7 +149,7 @@ func (g *stallGuard) judgeStalls(baseline baselineSummary, usage float64) (hasOt
 	hasTrialHelped := reducedShare <= helpedShare
 	lowestFactor, targetShare := minReduction, targetStalledShare
 	switch {
-	case isTrialReduced && hasTrialHelped && share > targetStalledShare && baseline.slowWindowCount == 0:
+	case isTrialReduced && hasTrialHelped && share > targetStalledShare:
 		// The trial has attributed the stalls. The baseline is too short for that once they are near 1% of the requests.
 		lowestFactor, targetShare = minAttributedReduction, attributedStalledShare
 	case isTrialReduced && !hasTrialHelped:
