@@ -242,3 +242,5 @@ Each cell is one paired run of four moves of 2 GB: the slowest move's MB/s, the 
 **A move starts at the rate of the previous read-back.** In most runs, the first one or two seconds had a read p99 of 100 to 450 ms, against about 20 before. In the run with 14.5, one group's ratio was 9.2, and 2.7 without its first three seconds.
 The debug log shows why. A read-back uses only the disk and delays nobody, so the guard raised its limit from about 260 MB/s to over 1,000 within seconds of the cutover. Five groups of six began their next moves with a limit of 400 to 740 MB/s,
 and the one that I traced needed a second to cut it. This is [fixed](bug-read-back-raises-limit.md). The paired ratio hides this, so it flatters short moves.
+
+The tables of later commits are in [time-noisy-machines.md](time-noisy-machines.md).
