@@ -187,3 +187,16 @@ copies 9%, key comparisons 7%, key decoding 6% and reads 5%. Only a merge on the
 
 The machine's load average was 30 to 70. **At about 250, the new code took 3.7, 4.3, 4.5 and 4.4 s/GB.** Of a node's time, a seventh is the socket, and a fifth is the start of each page: the tables' indexes,
 the first 32 KiB through Pebble, and small first reads. Keeping the merge open between pages would remove that, but needs state for each snapshot. The copy in marshalling stays.
+
+## Buffers for large values
+
+An allocation profile of a move of `mixed` showed about one byte of garbage for each exported byte, and a fifth as much for each checked one. Each chunk's writer and check grew new buffers to its largest block, and
+the merge's pool refused those for a value of 1 MiB. All three are now pooled up to 2 MiB. For the other shapes, the data path's allocations were already only the growth of its pools.
+
+`mixed` with `-store-bytes 200000000`, old and new at the same time, three runs:
+
+| Benchmark | MB allocated for each pass, before | After | CPU s/GB before | After |
+| --- | --- | --- | --- | --- |
+| `ExportChunk`, the store | 61 to 94 | 5.7 to 7.1 | 0.41, 0.58, 0.81 | 0.47, 0.58, 0.62 |
+| `ComputeSummary`, the store, as in a read-back | 15 to 27 | 0.7 to 1.0 | 0.30, 0.30, 0.35 | 0.22, 0.23, 0.23 |
+| `ComputeChunkSummary`, one chunk | 3.7 to 5.1 | 0.08 | 0.36, 0.38, 0.39 | 0.30, 0.34, 0.35 |

@@ -14,8 +14,8 @@ const (
 	maxCursorCount = 64
 	// The cursors share windowBudgetBytes for their reads. One read is larger only for a larger block.
 	windowBudgetBytes, maxWindowBytes = 2 << 20, 252 << 10
-	// maxPooledBytes keeps the buffers for large values out of cursorPool.
-	maxPooledBytes = 1 << 20
+	// maxPooledBytes keeps unusually large buffers out of the pools. It admits those for a value of 1 MiB.
+	maxPooledBytes = 2 << 20
 )
 
 var cursorPool = sync.Pool{New: func() any { return new(cursor) }}
@@ -91,12 +91,17 @@ func NewMerger(config MergeConfig) *Merger {
 // Close releases the merger's memory.
 func (m *Merger) Close() {
 	for _, c := range m.cursors {
-		if max(cap(c.memory), cap(c.block.content)) <= maxPooledBytes {
-			*c = cursor{memory: c.memory, block: dataBlock{content: c.block.content, keyIterator: c.block.keyIterator}}
-			cursorPool.Put(c)
-		}
+		releaseCursor(c)
 	}
 	m.cursors, m.queue = nil, nil
+}
+
+// releaseCursor returns the buffers of c to cursorPool.
+func releaseCursor(c *cursor) {
+	if max(cap(c.memory), cap(c.block.content)) <= maxPooledBytes {
+		*c = cursor{memory: c.memory, block: dataBlock{content: c.block.content, keyIterator: c.block.keyIterator}}
+		cursorPool.Put(c)
+	}
 }
 
 // GetReadError returns the failure that has ended the merge, if it is not the visitor's.

@@ -32,13 +32,13 @@ func (f readerFile) ReadRange(memory *[]byte, offset int64, sizeBytes, _ int) ([
 
 // Scanner visits the entries of a table that is to be ingested. It fails unless their keys ascend within its bounds, and
 // each is a set or a deletion that has sequence number 0, and that Pebble's reader would return unchanged. It does not read
-// the table's properties. One goroutine uses it.
+// the table's properties. One goroutine uses it, and must call Close.
 type Scanner struct {
 	file       readerFile
 	start, end []byte
 	visit      func(key, value []byte, isDeleted bool) error
-	memory     []byte
-	block      dataBlock
+	// buffers provides only its memory and its block. It is nil after Close.
+	buffers *cursor
 	// leadingBlocks have been scanned before the index was read.
 	leadingBlocks []block.Handle
 	// previousKey is that of the latest visited entry.
@@ -47,7 +47,13 @@ type Scanner struct {
 
 // NewScanner returns a scanner for keys in [start, end). The arguments of visit are valid only during its call.
 func NewScanner(source io.ReaderAt, sizeBytes int64, start, end []byte, visit func(key, value []byte, isDeleted bool) error) *Scanner {
-	return &Scanner{file: readerFile{source, sizeBytes}, start: start, end: end, visit: visit}
+	return &Scanner{file: readerFile{source, sizeBytes}, start: start, end: end, visit: visit, buffers: cursorPool.Get().(*cursor)}
+}
+
+// Close releases the scanner's memory.
+func (s *Scanner) Close() {
+	releaseCursor(s.buffers)
+	s.buffers = nil
 }
 
 // ScanLeadingBlocks scans consecutive blocks from offset 0, and reads nothing else. It may precede ScanRemainingBlocks once.
@@ -66,7 +72,7 @@ func (s *Scanner) ScanLeadingBlocks(blockSizes []uint32) error {
 
 // ScanRemainingBlocks reads the index, and scans its blocks after the leading ones. It fails unless the index starts with those.
 func (s *Scanner) ScanRemainingBlocks() error {
-	handles, err := Table{File: s.file}.ListDataBlocks(&s.memory)
+	handles, err := Table{File: s.file}.ListDataBlocks(&s.buffers.memory)
 	if err != nil {
 		return err
 	}
@@ -78,7 +84,7 @@ func (s *Scanner) ScanRemainingBlocks() error {
 
 func (s *Scanner) scanBlocks(handles []block.Handle) error {
 	for _, handle := range handles {
-		stored, err := s.file.ReadRange(&s.memory, int64(handle.Offset), int(handle.Length)+block.TrailerLen, 0)
+		stored, err := s.file.ReadRange(&s.buffers.memory, int64(handle.Offset), int(handle.Length)+block.TrailerLen, 0)
 		if err != nil {
 			return err
 		}
@@ -94,7 +100,7 @@ func (s *Scanner) scanBlocks(handles []block.Handle) error {
 
 // loadBlock checks the bounds of a block, and the columns that visitEntries does not read.
 func (s *Scanner) loadBlock(stored []byte) error {
-	b := &s.block
+	b := &s.buffers.block
 	if err := b.load(stored); err != nil {
 		return err
 	}
@@ -117,7 +123,7 @@ func (s *Scanner) loadBlock(stored []byte) error {
 }
 
 func (s *Scanner) visitEntries() error {
-	b := &s.block
+	b := &s.buffers.block
 	for hasRow := true; hasRow; hasRow = b.advance() {
 		key, trailer := b.keyIterator.Buf, b.trailers.At(b.rowIndex)
 		switch {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/cockroachdb/pebble/v2"
@@ -36,16 +37,13 @@ type Writer struct {
 	// err is the first failure, after which nothing is written.
 	err error
 
-	// The open data block.
-	keys                    prefixColumn
-	values                  bytesColumn
+	// writerBuffers is nil after Close.
+	*writerBuffers
+	// These describe the open data block.
 	maxKeyBytes, blockBytes int
 
-	encoder     colblk.BlockEncoder
 	compressor  block.Compressor
 	checksummer block.Checksummer
-	stored      []byte
-	written     dataBlock
 	// The last written block is at lastHandle, and ends with lastKey. It is indexed once the next key is known.
 	lastHandle block.Handle
 	lastKey    []byte
@@ -61,11 +59,24 @@ type Writer struct {
 	sizeBytes, blockCount, entryCount, keyBytes, valueBytes uint64
 }
 
+// writerBuffers grow to the largest block of a table. With large values, they would be as much garbage as the table's size.
+type writerBuffers struct {
+	// keys and values are the open data block.
+	keys    prefixColumn
+	values  bytesColumn
+	encoder colblk.BlockEncoder
+	stored  []byte
+	written dataBlock
+}
+
+var writerBufferPool = sync.Pool{New: func() any { return new(writerBuffers) }}
+
 type indexPartition struct{ separator, content []byte }
 
 // NewWriter returns a writer that takes its block sizes, compression and names from options.
 func NewWriter(output io.Writer, options *sstable.WriterOptions, visitWritten func(key, value []byte)) *Writer {
 	w := &Writer{output: output, options: options, visitWritten: visitWritten, compressor: block.MakeCompressor(options.Compression)}
+	w.writerBuffers = writerBufferPool.Get().(*writerBuffers)
 	w.checksummer.Init(block.ChecksumTypeCRC32c)
 	w.keys.startKeys()
 	w.values.startSlices()
@@ -73,8 +84,14 @@ func NewWriter(output io.Writer, options *sstable.WriterOptions, visitWritten fu
 	return w
 }
 
-// Close releases the compressor. It does not finish the table.
-func (w *Writer) Close() { w.compressor.Close() }
+// Close releases the compressor and the buffers. It does not finish the table, and must be the last call.
+func (w *Writer) Close() {
+	w.compressor.Close()
+	if cap(w.stored) <= maxPooledBytes {
+		writerBufferPool.Put(w.writerBuffers)
+	}
+	w.writerBuffers = nil
+}
 
 // IsEmpty reports whether no record has been added, and no call has failed.
 func (w *Writer) IsEmpty() bool { return w.err == nil && w.blockCount == 0 && w.keys.countKeys() == 0 }

@@ -68,6 +68,7 @@ func scanExternalEntries(
 	}()
 	bounds := newDataBounds(keyRange.GetStart(), keyRange.GetEnd())
 	scanner := blocktable.NewScanner(input.source, input.size, bounds.LowerBound, bounds.UpperBound, visit)
+	defer scanner.Close()
 	if err := scanner.ScanLeadingBlocks(blockSizes); err != nil {
 		return err
 	}
