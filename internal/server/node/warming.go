@@ -102,7 +102,7 @@ func (s peerServer) WarmCache(ctx context.Context, request *clusterpb.WarmCacheR
 		}
 		pacer := s.budget.NewReadPacer(&clusterpb.ExportRequest{StoreId: storeID})
 		if isArriving {
-			pacer = warming.StepPacer{Pacer: pacer}
+			pacer = warming.NewStepPacer(pacer, len(reads.Keys))
 		}
 		if err := s.warming.loader.RepeatReads(ctx, store, reads, request.TotalReadCount, pacer); err != nil {
 			return nil, err

@@ -23,6 +23,8 @@ const (
 	// If this many keys in a row each need a block of their own, the range is sparse. Of the next sparseSkipCount
 	// keys, only the hot ones are then read.
 	sparseLoadCount, sparseSkipCount = 4, 128
+	// At minChargedStepBytes and a disk's usual rate, the warming of a move uses about half a core.
+	maxFullyChargedReadCount, minChargedStepBytes = 4096, 32 << 10
 )
 
 // Loader repeats another node's reads on this node. It is safe for concurrent use.
@@ -86,13 +88,23 @@ func (l *Loader) RepeatReads(
 	return workers.Wait()
 }
 
-// StepPacer charges each step of a Loader as a full one, because a step of one block costs about as much CPU time as
-// copying maxStepBytes. It spreads out the warming of a move. A handover has a timeout of seconds, and does not use it.
-type StepPacer struct{ pacing.Pacer }
+// NewStepPacer returns a pacer that spreads out the warming of a move, for a request with readCount reads. A handover has
+// a timeout of seconds, and does not use it.
+//
+// A step of one block costs far more CPU time than copying that block, so each is charged as a full one. The charge falls
+// for a request with over maxFullyChargedReadCount reads, because the warming of a busy partition has to keep up with its copy.
+func NewStepPacer(pacer pacing.Pacer, readCount int) pacing.Pacer {
+	stepBytes := maxStepBytes * maxFullyChargedReadCount / max(readCount, maxFullyChargedReadCount)
+	return stepPacer{pacer, max(stepBytes, minChargedStepBytes)}
+}
 
-// Wait implements pacing.Pacer.
-func (p StepPacer) Wait(ctx context.Context, byteCount int) error {
-	return p.Pacer.Wait(ctx, max(byteCount, maxStepBytes))
+type stepPacer struct {
+	pacing.Pacer
+	minByteCount int
+}
+
+func (p stepPacer) Wait(ctx context.Context, byteCount int) error {
+	return p.Pacer.Wait(ctx, max(byteCount, p.minByteCount))
 }
 
 // keyReads is all recent reads of one key.
