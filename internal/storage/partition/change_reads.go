@@ -16,15 +16,11 @@ const (
 	// The first step measures the reads. Each later one has at most stepGrowthFactor times the keys so far, and
 	// changeKeysPerWorker for each worker.
 	firstStepKeys, stepGrowthFactor, changeKeysPerWorker = 8, 4, 512
-	// A batch of up to maxUnpausedKeys has no pause, so that none lengthens a cutover.
+	// The first maxUnpausedKeys of a batch have no pause and no yield, so that none lengthens a cutover.
 	maxUnpausedKeys = 256
 	// With one worker and reads of 1 ms, a small batch takes as long as the writes in it, and a replica that is behind
 	// never gains. Such reads get up to minDiskWorkerCount workers, each for at least minDiskWorkerDuration.
 	minDiskWorkerCount, minDiskWorkerDuration = 4, 8 * time.Millisecond
-	// A read that takes minDiskReadDuration mostly waits for the disk, so its worker needs no core of its own.
-	minDiskReadDuration = 100 * time.Microsecond
-	// The reads after maxUnpausedKeys yield the processor after each keysPerChangeYield.
-	keysPerChangeYield = 16
 	// A worker that would finish in half of the target pauses for as long as it has read, or up to maxPauseFactor times as
 	// long if it still does.
 	keysPerChangePause, maxPauseFactor = 8, 3
@@ -34,15 +30,15 @@ const (
 // getChangeCoreCount returns how many of the node's cores the reads of one batch may occupy.
 func getChangeCoreCount(coreCount int) int { return max(coreCount*3/4, 1) }
 
-// selectChangeWorkers takes the key count of a batch, and the time that a worker has needed for each key so far.
-func selectChangeWorkers(keyCount int, keyDuration, target time.Duration, coreCount int) (count int, hasPauses bool) {
-	serialDuration, maxCount := time.Duration(keyCount)*keyDuration, maxPrefetchWorkers
-	if count = int(serialDuration/target) + 1; keyDuration < minDiskReadDuration {
-		maxCount = min(maxCount, getChangeCoreCount(coreCount))
-	} else {
+// selectChangeWorkers takes the key count of a batch, and the time that a worker has needed for each key so far. That time
+// does not tell whether the reads wait for the disk: page faults and other workers lengthen it too. readSteps adds the
+// workers that a disk needs beyond minDiskWorkerCount.
+func selectChangeWorkers(keyCount int, keyDuration, target time.Duration, coreCount int, isDiskBound bool) (count int, hasPauses bool) {
+	serialDuration := time.Duration(keyCount) * keyDuration
+	if count = min(int(serialDuration/target)+1, getChangeCoreCount(coreCount)); isDiskBound {
 		count = max(count, min(int(serialDuration/minDiskWorkerDuration), minDiskWorkerCount))
 	}
-	return min(count, maxCount), count == 1 && keyCount > maxUnpausedKeys && 2*serialDuration <= target
+	return count, count == 1 && keyCount > maxUnpausedKeys && 2*serialDuration <= target
 }
 
 // newChangeReader returns the recordReader for one change batch.
@@ -52,7 +48,7 @@ func (s *Store) newChangeReader(isCatchUp bool) recordReader {
 		target = catchUpReadDuration
 	}
 	return func(records []*trackedRecord) (int, error) {
-		for index := maxUnpausedKeys; index < len(records); index += keysPerChangeYield {
+		for index := maxUnpausedKeys; index < len(records); index++ {
 			records[index].yieldsBeforeRead = true
 		}
 		var workerDuration, unpausedDuration time.Duration
@@ -78,7 +74,7 @@ func (s *Store) newChangeReader(isCatchUp bool) recordReader {
 				unpausedDuration = 0
 			}
 			workerCount, hasPauses = selectChangeWorkers(
-				len(records), workerDuration/time.Duration(readCount), target, runtime.GOMAXPROCS(0))
+				len(records), workerDuration/time.Duration(readCount), target, runtime.GOMAXPROCS(0), steps.diskWorkerLimit > 0)
 			if diskWorkerCount := steps.selectDiskWorkers(len(records), target); diskWorkerCount > workerCount {
 				workerCount, hasPauses = diskWorkerCount, false
 			}

@@ -88,7 +88,7 @@ func (v *View) prefetchValues(keys []string, workerCount int, steps *readSteps) 
 		var dataKey []byte
 		var yielder pacing.Yielder
 		for index := start; index < end; index++ {
-			if (index-start)%keysPerChangeYield == keysPerChangeYield-1 {
+			if index > start {
 				yielder.YieldWithinShare()
 			}
 			dataKey = appendDataKey(dataKey[:0], []byte(keys[index]))
