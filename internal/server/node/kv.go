@@ -180,7 +180,6 @@ func (s kvServer) applyInRange(ctx context.Context, write *clusterpb.Write) (par
 		byteCount += len(mutation.Key) + len(mutation.Value)
 	}
 	s.keySampler.RecordRequest(write.Partition, len(write.Mutations), func(index int) []byte { return write.Mutations[index].Key })
-	s.yieldIfLowPriority(ctx, write.Partition)
 	result, err := s.replica.Write(ctx, write, 0)
 	s.recordRequest(write.Partition, fairshare.KindWrite, startedAt, requestWork{byteCount: byteCount}, err)
 	if err == nil || !needsResultLookup(write, bulkmoverpb.GetRefusal(err)) {

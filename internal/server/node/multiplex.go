@@ -134,11 +134,20 @@ func (n *node) acquireReadSlot(ctx context.Context, name string) (readlimit.Slot
 	return slot, err
 }
 
-// yieldIfLowPriority makes a write to the range name wait for its turn among the reads, if its priority is low.
-func (n *node) yieldIfLowPriority(ctx context.Context, name string) {
-	if n.shares.HasLowPriority(name) {
-		if slot, err := n.acquireReadSlot(ctx, name); err == nil {
-			slot.Release()
-		}
+// writePriorities implements partition.Priorities with the slots of the clients' reads.
+type writePriorities struct{ node *node }
+
+func (p writePriorities) HasLowPriority(rangeName string) bool {
+	return p.node.shares.HasLowPriority(rangeName)
+}
+
+func (p writePriorities) RunReads(rangeName string, isCommitted bool, read func()) {
+	var arrivedAt time.Time
+	if !isCommitted {
+		arrivedAt = time.Now()
 	}
+	slot := p.node.readSlots.AcquireForWrite(rangeName, arrivedAt)
+	defer slot.Release()
+	slot.YieldProcessorIfDue()
+	read()
 }

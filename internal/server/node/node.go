@@ -180,7 +180,7 @@ func runOnce(
 		StoreCount:      resourceBudget.StoreCount,
 		CompactionCount: resourceBudget.CompactionCount,
 		CompactionPacer: n.budget.NewCompactionPacer(),
-		HasLowPriority:  n.shares.HasLowPriority,
+		Priorities:      writePriorities{n},
 	})
 	defer n.engine.Close()
 	n.viewSlots = readlimit.New(resourceBudget.ReadCount-1, func() int { return 0 }) // The limiter adds a spare.

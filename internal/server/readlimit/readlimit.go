@@ -66,7 +66,7 @@ type queue struct {
 
 type waiter struct {
 	arrivedAt time.Time
-	// hasBegun is true for a read that has yielded, which is not refused any more.
+	// hasBegun is true for a read that has yielded or is part of a write. It is not refused.
 	hasBegun bool
 	// result receives nil together with a slot, or a refusal. The limiter's mutex guards the send and isCancelled.
 	result      chan error
@@ -106,6 +106,17 @@ func (l *Limiter) Acquire(ctx context.Context, partition string, arrivedAt time.
 		return Slot{}, err
 	}
 	return Slot{limiter: l, queue: q, startedAt: time.Now()}, nil
+}
+
+// AcquireForWrite is Acquire for the reads that a write needs, and never fails. A zero arrivedAt puts them before the
+// partition's other reads.
+func (l *Limiter) AcquireForWrite(partition string, arrivedAt time.Time) Slot {
+	l.mutex.Lock()
+	q := l.getQueueLocked(partition)
+	queued := l.enqueueLocked(q, &waiter{arrivedAt: arrivedAt, hasBegun: true})
+	l.mutex.Unlock()
+	<-queued.result //nolint:errcheck // A read that has begun is never refused.
+	return Slot{limiter: l, queue: q, startedAt: time.Now()}
 }
 
 func (l *Limiter) waitForResult(ctx context.Context, queued *waiter) error {

@@ -40,7 +40,6 @@ func (e *Engine) PauseBlockReads() (resume func()) {
 	return func() { e.blockReads.UpdateCapacity(capacity) }
 }
 
-// CountBlockReads returns the number of uncached blocks that are being read.
-func (e *Engine) CountBlockReads() int {
-	return int(e.blockReads.Stats().Outstanding) - reservedBlockReadUnits
-}
+// CountBlockReads returns the number of blocks that are being read from their files with a unit of blockReads. It omits
+// those that are being allocated or decompressed, which occupies a core.
+func (e *Engine) CountBlockReads() int { return int(e.fileReadCount.Load()) }

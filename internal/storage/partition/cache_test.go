@@ -7,7 +7,7 @@ func TestPauseStopsQueuedBlockReadsWithoutWaitingForRunningOnes(t *testing.T) {
 	engine := &Engine{blockReads: newBlockReadSemaphore(1)}
 	requireReadCount := func(expected int) {
 		t.Helper()
-		if count := engine.CountBlockReads(); count != expected {
+		if count := int(engine.blockReads.Stats().Outstanding) - reservedBlockReadUnits; count != expected {
 			t.Errorf("%d blocks are being read; expected %d", count, expected)
 		}
 	}

@@ -49,9 +49,9 @@ type EngineConfig struct {
 	RetainedChangeIndexBytes uint64
 	// CompactionPacer admits the writes of compactions, and is charged less for them as a store falls behind.
 	CompactionPacer pacing.Pacer
-	// HasLowPriority reports whether the writes to a range should let the node's other work go first. It must not block.
-	HasLowPriority func(rangeName string) bool
-	Logger         *slog.Logger
+	// Priorities, if set, lets the node's other work go before the writes to a busy range.
+	Priorities Priorities
+	Logger     *slog.Logger
 }
 
 // Engine holds the caches and limits that the stores of one node share.
@@ -60,12 +60,13 @@ type Engine struct {
 	logger             *slog.Logger
 	memtableLimitBytes int64
 	deferralPolicy     deferralPolicy
-	hasLowPriority     func(rangeName string) bool
+	priorities         Priorities
 	blockCache         *pebble.Cache
 	recordCache        *recordCache
 	fileCache          *pebble.FileCache
 	descriptors        *descriptorPool
 	blockReads         *fifo.Semaphore
+	fileReadCount      atomic.Int64
 	parallelReads      parallelReads
 	// writeIterators has a unit for each iterator that reads previous records for writes. An iterator holds a block of
 	// each level, which can be as large as a value. Writes never wait for a unit: without one they use point reads.
@@ -121,7 +122,7 @@ func NewEngine(config EngineConfig) *Engine {
 		fs:                 cmp.Or(config.FS, vfs.Default),
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		memtableLimitBytes: cmp.Or(config.MemtableBytes, defaultMemtableBytes),
-		hasLowPriority:     config.HasLowPriority,
+		priorities:         config.Priorities,
 		deferralPolicy: deferralPolicy{
 			decayTime: defaultDeferralDecayTime, minSweepObsoleteBytes: defaultMinSweepObsoleteBytes,
 		},

@@ -43,12 +43,18 @@ type diskReads struct {
 // runBlockRead calls read, which reads a block of sizeBytes for Pebble, and so has a unit of Engine.blockReads. It has the
 // unit again when it returns, because the block can decompress to any size.
 func (s *Store) runBlockRead(sizeBytes int, read func()) {
+	hasUnit := true
 	if parallel := &s.engine.parallelReads; parallel.workerCount.Load() > 0 && sizeBytes <= maxSmallReadBytes {
 		defer parallel.smallReadCount.Add(-1)
 		if parallel.smallReadCount.Add(1) <= maxSmallReadCount {
 			s.engine.blockReads.Release(1)
+			hasUnit = false
 			defer s.engine.blockReads.Acquire(context.Background(), 1) //nolint:errcheck // Only a context makes it fail.
 		}
+	}
+	if hasUnit {
+		s.engine.fileReadCount.Add(1)
+		defer s.engine.fileReadCount.Add(-1)
 	}
 	if s.diskReads.stepCount.Load() == 0 {
 		read()

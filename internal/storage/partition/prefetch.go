@@ -41,7 +41,7 @@ type trackedRecord struct {
 	// refers to the bytes of a write, so a batch's memory does not depend on the size of the stored values.
 	value                 []byte
 	isExpected, isChanged bool
-	// yieldsBeforeRead is set for some records of a change batch, whose reads have a low priority.
+	// yieldsBeforeRead is set for the records of a large change batch, whose reads have a low priority.
 	yieldsBeforeRead bool
 }
 
@@ -84,9 +84,14 @@ func (s *Store) prefetchRecords(records []trackedRecord, read recordReader, isCo
 
 // readRecordsInParallel is readSortedRecords with one contiguous key range for each worker.
 func (s *Store) readRecordsInParallel(records []*trackedRecord, maxWorkerCount int) (costBytes int, _ error) {
+	return s.readSharesInParallel(records, maxWorkerCount, s.readSortedRecords)
+}
+
+// readSharesInParallel calls read with one contiguous share of records for each worker.
+func (s *Store) readSharesInParallel(records []*trackedRecord, maxWorkerCount int, read recordReader) (costBytes int, _ error) {
 	keysPerWorker := max((len(records)+maxWorkerCount-1)/maxWorkerCount, minKeysPerPrefetchWorker)
 	if len(records) <= keysPerWorker {
-		return s.readSortedRecords(records)
+		return read(records)
 	}
 	// A new goroutine would first grow its stack for Pebble, which costs as much as several reads.
 	results, workerCount := make(chan error, maxWorkerCount), 0
@@ -94,7 +99,7 @@ func (s *Store) readRecordsInParallel(records []*trackedRecord, maxWorkerCount i
 	for share := range slices.Chunk(records, keysPerWorker) {
 		workerCount++
 		s.engine.recordReaders.Start(func() {
-			costBytes, err := s.readSortedRecords(share)
+			costBytes, err := read(share)
 			totalCostBytes.Add(int64(costBytes))
 			results <- err
 		})

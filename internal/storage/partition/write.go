@@ -30,18 +30,18 @@ func (s *Store) ApplyWrites(writes []IndexedWrite) ([]WriteResult, error) {
 	if len(writes) == 0 {
 		return nil, nil
 	}
-	// The next batch grows meanwhile, so the partition loses no throughput. See journal/hot-sources.md.
-	workFraction := 1.0
-	if hasLowPriority := s.engine.hasLowPriority; hasLowPriority != nil && hasLowPriority(writes[0].Write.GetPartition()) {
+	workFraction, queuedTime, read := 1.0, time.Duration(0), recordReader(s.readPreviousRecords)
+	if rangeName := writes[0].Write.GetPartition(); s.engine.hasLowPriority(rangeName) {
+		// The next batch grows meanwhile, so the partition loses no throughput. See journal/hot-sources.md.
 		pacing.YieldToRequests()
-		workFraction = computeMarginalFraction(writes)
+		workFraction, read = computeMarginalFraction(writes), s.newLowPriorityReader(rangeName, &queuedTime)
 	}
 	defer func(startedAt time.Time) {
-		s.writeRate.workTime.Add(int64(workFraction * float64(time.Since(startedAt))))
+		s.writeRate.workTime.Add(int64(workFraction * float64(time.Since(startedAt)-queuedTime)))
 	}(time.Now())
 	results := make([]WriteResult, len(writes))
 	err := s.runMutation(func(state *clusterpb.StoreState) error {
-		writer, err := s.newRecordWriter(state, writes)
+		writer, err := s.newRecordWriterWithReader(state, writes, read)
 		if err != nil {
 			return err
 		}
@@ -79,9 +79,11 @@ type recordWriter struct {
 // newRecordWriter reads the current record of every key of writes. The caller must then apply
 // exactly these writes, in order.
 func (s *Store) newRecordWriter(state *clusterpb.StoreState, writes []IndexedWrite) (*recordWriter, error) {
-	return s.newRecordWriterWithReader(state, writes, func(records []*trackedRecord) (int, error) {
-		return s.readRecordsInParallel(records, maxPrefetchWorkers)
-	})
+	return s.newRecordWriterWithReader(state, writes, s.readPreviousRecords)
+}
+
+func (s *Store) readPreviousRecords(records []*trackedRecord) (costBytes int, _ error) {
+	return s.readRecordsInParallel(records, maxPrefetchWorkers)
 }
 
 func (s *Store) newRecordWriterWithReader(

@@ -21,7 +21,15 @@ import (
 
 // CheckWriteInputs reads the stored records and write results that ApplyWrites would need for write. It can run
 // concurrently with the mutator, which then finds them cached. Damage gives an error that matches ErrRangeDamaged.
-func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) error {
+func (s *Store) CheckWriteInputs(ctx context.Context, write *clusterpb.Write) (err error) {
+	if !s.engine.hasLowPriority(write.Partition) {
+		return s.readWriteInputs(ctx, write)
+	}
+	s.engine.priorities.RunReads(write.Partition, false, func() { err = s.readWriteInputs(ctx, write) })
+	return err
+}
+
+func (s *Store) readWriteInputs(ctx context.Context, write *clusterpb.Write) error {
 	keys := write.ListKeys()
 	workerCount := min(1+len(keys)/minKeysPerPrefetchWorker, maxPrefetchWorkers)
 	if err := s.writeCheckWorkers.Acquire(ctx, int64(workerCount)); err != nil {
