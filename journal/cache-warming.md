@@ -136,6 +136,14 @@ Discards do not count against the cap of 250 MiB/s. One capped machine wrote and
 The noise exceeds the differences, so the rate is unchanged. Two other suspects appeared. The source had two or three handovers after each move. In run 1, its replicas also
 wrote up to 26 MiB/s instead of 3 while the deferral of compactions decayed, probably to compact the kept copy. Neither was isolated.
 
+## A partition with many reads
+
+Each step of a move's warming was charged as 128 KiB, which allows about 1,500 a second. A `graph` partition with 45,000 reads a second needs many thousands of steps of one block, at 60 µs each. The warming used 0.07 cores,
+fell behind the copy, and the cutover waited 2 to 5 s for it: a quarter to a third of a move of 2 GB. After the timeout, the last ranges were still cold.
+
+The charge now falls with a request's reads, from 4,096 on, to 32 KiB at least. A warming that lags has larger requests, and so speeds up. One with ordinary traffic is unchanged.
+Not built: a charge by each step's duration, which includes the wait for a core, and a lower constant, which would make the bursts of every move four times as steep.
+
 ## Left open
 
 - The destination's followers stay cold, so an election just after a cutover has the old spike.
