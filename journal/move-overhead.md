@@ -131,3 +131,28 @@ rate, the two take 1.27 times a move of 220 MB/s on `reference`. Only reading ba
   remains for a replica that is down, which may have been able to advance until a moment ago.
 - **The log.** Its cap refused only writes, while movers repeat `Ingest` and `BeginIncoming` without a limit. Seed 627 of `TestRandomSplits` had 1,477 entries against a bound of 1,400. A leader now refuses both at the cap.
   On the commit that had the failure, that rule alone makes the seed pass.
+
+## A later trace of the start and the end
+
+The mover's calls were logged again after [the check of chunks](chunk-check-cost.md) had become cheap.
+
+- **The 0.7 to 0.9 s until 2% is copied are the guard's search.** The first export starts after 20 to 40 ms. Every export and download then runs at the starting limit of 32 MiB/s, and the limit rises in every second window.
+  First moves of 2 GB on `fast`, alternately: with that start, 2% took 0.66 and 0.74 s, and the moves ran at 365 and 446 MB/s with ratios of 1.66 and 1.54. With four times the starting limits, of the guard and of the devices,
+  it took 0.45 s twice, at 451 and 491 MB/s and ratios of 1.93 and 1.90.
+- **From 100% to the acknowledgement,** single moves of `blobs` take 0.1 s or less. `edges` took 0.2 to 0.9 s: the check of the last chunks, which now runs during their download, and up to 0.7 s of warming at a low limit of the guard.
+- **A partition of 100 MB takes 3.1 s** on four shared cores, with this code and before it. It starts with full chunks, so the destination's search begins only after 0.7 s. Small first chunks would overlap the two searches, for about 16 tables instead of 4; that was not built.
+  A nearly empty one takes 0.2 s, and one of 1 MB 0.3 to 0.4 s.
+
+## Forwarded blocks
+
+A forwarder kept every block of a file until the download and all readers had ended. With 4 GB on `fast`, those blocks were 229 MB of a follower's 558 MB of allocations. Each was also written to memory that had left the CPU's caches, and counted against the memory for exports.
+
+The request now says how many receivers will read the file. Once they have all opened it, each block is freed when the slowest of them and the disk have passed it. A further reader gets the staged file, or falls back to the holder.
+An earlier release sends no count, and the forwarder then keeps the blocks as before.
+
+| Idle, 800 MB of `blobs` on four cores; one run each | RSS that the move added to each forwarder, MiB |
+| --- | --- |
+| Before (`fast` at a fixed rate) | 135, 142 |
+| After (`reference`) | 52, 67 |
+
+Under four shared moves the followers' added RSS did not change visibly: 377 to 451 before, and 341 to 442 MiB after, in two runs each. Their exports then take the memory that is freed.

@@ -2567,6 +2567,8 @@ type StageFileRequest struct {
 	Forwarder *EncodedPeerAddress `protobuf:"bytes,9,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
 	// Whether another receiver has this node as its forwarder.
 	IsForwarded bool `protobuf:"varint,10,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// The number of such receivers, or 0 if it is unknown. The node frees each block once that many have read it.
+	ForwardedReceiverCount uint32 `protobuf:"varint,13,opt,name=forwarded_receiver_count,json=forwardedReceiverCount,proto3" json:"forwarded_receiver_count,omitempty"`
 	// How long the receiver waits for the forwarder in all, if that is longer than its default of 3 s.
 	ForwarderTimeoutMs uint64 `protobuf:"varint,520,opt,name=forwarder_timeout_ms,json=forwarderTimeoutMs,proto3" json:"forwarder_timeout_ms,omitempty"`
 	// The chunk that has this file. If it is set, the call fails unless the file's records are in the chunk's range and
@@ -2669,6 +2671,13 @@ func (x *StageFileRequest) GetIsForwarded() bool {
 		return x.IsForwarded
 	}
 	return false
+}
+
+func (x *StageFileRequest) GetForwardedReceiverCount() uint32 {
+	if x != nil {
+		return x.ForwardedReceiverCount
+	}
+	return 0
 }
 
 func (x *StageFileRequest) GetForwarderTimeoutMs() uint64 {
@@ -3293,7 +3302,7 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\x12EncodedPeerAddress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1b\n" +
-	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\xda\x04\n" +
+	"\thost_port\x18\x03 \x01(\tR\bhostPort\"\x94\x05\n" +
 	"\x10StageFileRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12.\n" +
 	"\x04file\x18\x02 \x01(\v2\x1a.bulkmover.cluster.v1.FileR\x04file\x12@\n" +
@@ -3304,7 +3313,8 @@ const file_clusterpb_peer_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\b \x01(\x04R\flogicalBytes\x12F\n" +
 	"\tforwarder\x18\t \x01(\v2(.bulkmover.cluster.v1.EncodedPeerAddressR\tforwarder\x12!\n" +
 	"\fis_forwarded\x18\n" +
-	" \x01(\bR\visForwarded\x121\n" +
+	" \x01(\bR\visForwarded\x128\n" +
+	"\x18forwarded_receiver_count\x18\r \x01(\rR\x16forwardedReceiverCount\x121\n" +
 	"\x14forwarder_timeout_ms\x18\x88\x04 \x01(\x04R\x12forwarderTimeoutMs\x121\n" +
 	"\x05chunk\x18\v \x01(\v2\x1b.bulkmover.cluster.v1.ChunkR\x05chunk\x12\x1f\n" +
 	"\vblock_sizes\x18\f \x03(\rR\n" +

@@ -80,7 +80,7 @@ func (s *Service) startReceiving(
 	}
 	arrivedBytes.Store(0)
 	if request.IsForwarded {
-		d.forwarded = s.forwarding.offerFile(request.File)
+		d.forwarded = s.forwarding.offerFile(request.File, int(request.ForwardedReceiverCount))
 	}
 	s.downloadCount.Add(1)
 	s.activities.beginActivity(ReceiveSender)
@@ -317,8 +317,12 @@ func (d *download) Read(destination []byte) (int, error) {
 }
 
 func (d *download) releaseCurrent() {
-	if d.current != nil && d.forwarded == nil {
+	switch {
+	case d.current == nil:
+	case d.forwarded == nil:
 		d.current.release()
+	default:
+		d.forwarded.recordWrittenBlock()
 	}
 	d.current = nil
 }

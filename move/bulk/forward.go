@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/porchester-graph/bulkmover/api/clusterpb"
@@ -29,13 +30,17 @@ type forwardedFile struct {
 	// changed announces a new block, and hasEnded.
 	changed notify.Signal
 
-	blocks []*block
-	// sizeBytes is the size of blocks, which is charged to the exports.
-	sizeBytes int64
+	// The first freedCount elements of blocks are nil. The others are charged to the exports. The download has finished with
+	// the first writtenCount.
+	blocks                   []*block
+	freedCount, writtenCount int
+	// readers are open. No block is freed before openedCount has reached expectedReaderCount, or if that is 0.
+	readers                          []*forwardedReader
+	openedCount, expectedReaderCount int
 	// hasEnded is true once no further block will be added, whether or not the file is complete.
 	hasEnded bool
-	// referenceCount counts the download and the readers. The blocks are released when it reaches 0.
-	referenceCount int
+	// isReleased is true once the download has been closed. All blocks are freed when there is no reader either.
+	isReleased bool
 }
 
 func newForwardedFiles(exports *Exports, reservedBytes int64) *forwardedFiles {
@@ -43,37 +48,37 @@ func newForwardedFiles(exports *Exports, reservedBytes int64) *forwardedFiles {
 }
 
 // offerFile returns a file that the caller must fill and release, or nil if it is offered already.
-func (f *forwardedFiles) offerFile(file *clusterpb.File) *forwardedFile {
+func (f *forwardedFiles) offerFile(file *clusterpb.File, expectedReaderCount int) *forwardedFile {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	key := getExportKey(file)
 	if f.files[key] != nil {
 		return nil
 	}
-	f.files[key] = &forwardedFile{owner: f, key: key, referenceCount: 1}
+	f.files[key] = &forwardedFile{owner: f, key: key, expectedReaderCount: expectedReaderCount}
 	f.offered.Broadcast()
 	return f.files[key]
 }
 
-// openFile returns a reader whose Read waits for more of the file until ctx ends, or nil if file is not offered.
+// openFile returns a reader whose Read waits for more of the file until ctx ends, or nil if the start of file is not offered.
 func (f *forwardedFiles) openFile(ctx context.Context, file *clusterpb.File) io.ReadCloser {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	offered := f.files[getExportKey(file)]
-	if offered == nil {
+	if offered == nil || offered.freedCount > 0 {
 		return nil
 	}
-	offered.referenceCount++
-	return &forwardedReader{ctx: ctx, file: offered}
+	reader := &forwardedReader{ctx: ctx, file: offered}
+	offered.readers, offered.openedCount = append(offered.readers, reader), offered.openedCount+1
+	return reader
 }
 
 // appendBlock takes ownership of b. Without memory for it, the offer ends, and the readers continue from the holder.
 // Such a block is left to the garbage collector, because the download has yet to write it.
 func (f *forwardedFile) appendBlock(b *block) {
 	f.update(func() {
-		byteCount := int64(len(b.data))
-		if f.hasEnded = f.hasEnded || !f.owner.exports.tryReserveChunkBytes(byteCount, f.owner.reservedBytes); !f.hasEnded {
-			f.blocks, f.sizeBytes = append(f.blocks, b), f.sizeBytes+byteCount
+		if f.hasEnded = f.hasEnded || !f.owner.exports.tryReserveChunkBytes(int64(len(b.data)), f.owner.reservedBytes); !f.hasEnded {
+			f.blocks = append(f.blocks, b)
 		}
 	})
 }
@@ -82,17 +87,40 @@ func (f *forwardedFile) endContent() {
 	f.update(func() { f.hasEnded = true })
 }
 
+// recordWrittenBlock follows the download's last use of each block, in order.
+func (f *forwardedFile) recordWrittenBlock() {
+	f.owner.mutex.Lock()
+	defer f.owner.mutex.Unlock()
+	f.writtenCount++
+	f.freeUnusedBlocksLocked()
+}
+
 func (f *forwardedFile) release() {
 	f.update(func() {
-		if f.referenceCount--; f.referenceCount > 0 {
-			return
-		}
-		for _, b := range f.blocks {
-			b.release()
-		}
-		delete(f.owner.files, f.key)
-		f.owner.exports.releaseChunkBytes(f.sizeBytes)
+		f.isReleased = true
+		f.freeUnusedBlocksLocked()
 	})
+}
+
+// freeUnusedBlocksLocked frees the blocks that neither the download nor a reader needs, so that the next ones reuse memory
+// that is in the CPU's cache. It ends the offer of a released file that has no reader.
+func (f *forwardedFile) freeUnusedBlocksLocked() {
+	endIndex := min(f.writtenCount, len(f.blocks))
+	if f.isReleased && len(f.readers) == 0 {
+		endIndex = len(f.blocks)
+		delete(f.owner.files, f.key)
+	} else if f.expectedReaderCount == 0 || f.openedCount < f.expectedReaderCount {
+		return
+	}
+	for _, reader := range f.readers {
+		endIndex = min(endIndex, reader.nextIndex-1)
+	}
+	for ; f.freedCount < endIndex; f.freedCount++ {
+		freed := f.blocks[f.freedCount]
+		f.blocks[f.freedCount] = nil
+		f.owner.exports.releaseChunkBytes(int64(len(freed.data)))
+		freed.release()
+	}
 }
 
 func (f *forwardedFile) update(change func()) {
@@ -108,7 +136,7 @@ func (f *forwardedFile) update(change func()) {
 type forwardedReader struct {
 	ctx  context.Context
 	file *forwardedFile
-	// unread is the remainder of the block before nextIndex.
+	// unread is the remainder of the block before nextIndex. The owner's mutex guards changes of nextIndex.
 	unread    []byte
 	nextIndex int
 }
@@ -136,10 +164,14 @@ func (r *forwardedReader) takeNextBlock() bool {
 	}
 	r.unread = r.file.blocks[r.nextIndex].data
 	r.nextIndex++
+	r.file.freeUnusedBlocksLocked()
 	return true
 }
 
 func (r *forwardedReader) Close() error {
-	r.file.release()
+	r.file.update(func() {
+		r.file.readers = slices.DeleteFunc(r.file.readers, func(other *forwardedReader) bool { return other == r })
+		r.file.freeUnusedBlocksLocked()
+	})
 	return nil
 }

@@ -268,6 +268,7 @@ func startForwarding(t *testing.T) *forwardingTest {
 	f.holder.holdFile(f.file)
 	first, second := f.holder.newRequest(f.file), f.holder.newRequest(f.file)
 	first.IsForwarded, first.MaxBytesPerSecond, second.Forwarder = true, 512<<10, f.forwarder.address.Encode()
+	first.ForwardedReceiverCount = 1
 	var ctx context.Context
 	ctx, f.cancelForwarder = context.WithCancel(t.Context())
 	go func() { f.forwarderResult <- f.forwarder.StageFile(ctx, first, new(atomic.Uint64)) }()
@@ -332,7 +333,7 @@ func TestReceiverUsesTheHolderIfItsForwarderLacksTheFile(t *testing.T) {
 func TestReceiverRejectsWhatAForwarderHasChanged(t *testing.T) {
 	holder, forwarder, receiver, file :=
 		startNode(t, 1, nil), startNode(t, 2, nil), startNode(t, 3, nil), newTestFile(1, 1000)
-	offered, damaged := forwarder.forwarding.offerFile(file.File), newBlock(len(file.content))
+	offered, damaged := forwarder.forwarding.offerFile(file.File, 0), newBlock(len(file.content))
 	defer offered.release()
 	copy(damaged.data, file.content)
 	damaged.data[500]++

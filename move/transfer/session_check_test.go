@@ -37,3 +37,32 @@ func TestNoReceiverHoldsAChunkBeforeItsCheck(t *testing.T) {
 		t.Error("the receivers that have staged a checked chunk do not hold it")
 	}
 }
+
+func TestForwarderLearnsTheNumberOfItsReceivers(t *testing.T) {
+	f := newChunkFixture()
+	f.stepAfter(0, 1)
+	downloads, receiverCounts := f.finishExport(f.exports[0]), map[clusterpb.PeerAddress]uint32{}
+	for _, download := range downloads {
+		if forwarder := download.Request.(*clusterpb.StageFileRequest).Forwarder; forwarder != nil {
+			receiverCounts[forwarder.Decode()]++
+		}
+	}
+	for _, download := range downloads {
+		count := download.Request.(*clusterpb.StageFileRequest).ForwardedReceiverCount
+		if len(receiverCounts) != 1 || count != receiverCounts[download.Address] {
+			t.Errorf("%v has a forwarded_receiver_count of %d; the forwarders have the receivers %v", download.Address, count, receiverCounts)
+		}
+	}
+}
+
+func TestChunkThatItsExporterHasCheckedIsNotCheckedAgain(t *testing.T) {
+	f := newChunkFixture()
+	f.config.ExportersCheckChunks = true
+	f.stepAfter(0, 1)
+	for _, download := range f.finishExport(f.exports[0]) {
+		f.calls.Deliver(download.ID, &messagepb.Empty{}, nil)
+		if chunk := download.Request.(*clusterpb.StageFileRequest).Chunk; chunk != nil || !f.Items[0].IsHeldBy(download.Address) {
+			t.Errorf("%v was asked to check {%v}, or does not hold the file that it has staged", download.Address, chunk)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -129,7 +128,11 @@ func (s *Session) startStaging(item *Item, file *clusterpb.File, blockSizes []ui
 			StoreId: s.config.ReceiverStoreID, File: file, Holder: item.exporter.Encode(), Priority: item.Priority,
 			MinBytesPerSecond: item.MinBytesPerSecond, MaxBytesPerSecond: s.MaxBytesPerSecond,
 			LogicalBytes: item.GetLogicalBytes(),
-			IsForwarded:  slices.Contains(slices.Collect(maps.Values(senders)), address),
+		}
+		for _, sender := range senders {
+			if sender == address {
+				request.IsForwarded, request.ForwardedReceiverCount = true, request.ForwardedReceiverCount+1
+			}
 		}
 		if item.IsChunk() && !item.isChecked && (address != s.ReceivingLeader || len(s.receivers) <= minCheckingReceiverCount) {
 			request.Chunk, request.BlockSizes = item.Transfer.Chunks[0], blockSizes
