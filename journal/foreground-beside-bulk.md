@@ -51,3 +51,18 @@ those phases followed the one without bulk work, and most stalls came 2 to 3 s a
 
 Sending every copy from the source lowers the latency by 6 to 13%, because no file then shares a tunnel with Raft messages. It was not kept. It limits one move to two thirds of the link and shared ones to a third,
 and triples what a hot source sends, so it would need a rule that selects it. Socket priorities were not tried: the queue is inside the tunnel's process, behind the kernel's.
+
+## Change batches during the copy
+
+**The question.** Do they cause the part of the latency that does not depend on the rate? The method is the same, in a random order, with the receivers' check already in memory. The hosts were noisier.
+
+| Limit, MB/s | Change batches | MB/s | p50 | p99 of the median second |
+| --- | --- | --- | --- | --- |
+| 40 | Every 2 to 2.5 s | 41 | 1.32 | 1.56 |
+| 40 | None | 39 | 1.29 | 1.32 |
+| 140 | Every 2 to 2.5 s | 131 | 2.23 | 2.35 |
+| 140 | None | 130 | 2.21 | 2.19 |
+| 140 | Four times as often | 126 | 2.25 | 2.87 |
+
+They add about 0.2 to the ratio at any rate, and their cost follows their number. Each one's digest reads cold blocks on every destination replica, the leader included. An interval of 8 s in a long copy might therefore gain 0.1.
+That is below what these trials resolve, and its larger batches could raise the pooled p99, so it was not changed.

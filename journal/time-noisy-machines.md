@@ -38,6 +38,7 @@ Cutovers took 23 to 97 ms.
 - **The machines waited for the guard.** `limited_by` named a latency for 94% of the time in each of the three runs that I traced, and a device for at most 3%. The guard followed the hosts' noise: one limit stayed under
   50 MB/s for 45 s after two stalls, with the p99 at its baseline. In shared moves the lower of two such limits counts.
 - **The last replica was the one with 67% steal time,** in both runs with a tail. It waited for its own pacing for 48 and 75% of the time, under the same limit as its peers. In the 16 GB it got 72% of its bytes by repair.
+  See [last-replica.md](last-replica.md).
 - **Followers in shared moves read almost every received chunk from the disk again,** to check its records, because their exports held the memory for a copy. At 135 MB/s that was up to 180 MB/s of reads, and a tenth of their CPU time.
 
 Plain streams both ways, under as many requests, had these p99 ratios of reads in the six groups:

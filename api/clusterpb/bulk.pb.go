@@ -42,8 +42,10 @@ type ReadFileRequest struct {
 	IsForwarded bool `protobuf:"varint,10,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// Only for Backup.ReadFile: the operator's limit on this download; 0 is no limit.
 	MaxBytesPerSecond uint64 `protobuf:"varint,370,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node that downloads, or 0 if it is unknown. It only lets the sender tell a slow receiver from its own full link.
+	ReceiverNodeId uint64 `protobuf:"varint,371,opt,name=receiver_node_id,json=receiverNodeId,proto3" json:"receiver_node_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadFileRequest) Reset() {
@@ -160,6 +162,13 @@ func (x *ReadFileRequest) GetMaxBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *ReadFileRequest) GetReceiverNodeId() uint64 {
+	if x != nil {
+		return x.ReceiverNodeId
+	}
+	return 0
+}
+
 type ReadFileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the node does not send the file. It then closes the connection.
@@ -218,7 +227,7 @@ var File_clusterpb_bulk_proto protoreflect.FileDescriptor
 
 const file_clusterpb_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x14clusterpb/bulk.proto\x12\x14bulkmover.cluster.v1\x1a\x14clusterpb/peer.proto\x1a\x15clusterpb/store.proto\"\xe1\x03\n" +
+	"\x14clusterpb/bulk.proto\x12\x14bulkmover.cluster.v1\x1a\x14clusterpb/peer.proto\x1a\x15clusterpb/store.proto\"\x8c\x04\n" +
 	"\x0fReadFileRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\x04R\x0fprotocolVersion\x120\n" +
 	"\x14max_protocol_version\x18< \x01(\x04R\x12maxProtocolVersion\x12\x1d\n" +
@@ -233,7 +242,8 @@ const file_clusterpb_bulk_proto_rawDesc = "" +
 	"\x14min_bytes_per_second\x18\t \x01(\x04R\x11minBytesPerSecond\x12!\n" +
 	"\fis_forwarded\x18\n" +
 	" \x01(\bR\visForwarded\x120\n" +
-	"\x14max_bytes_per_second\x18\xf2\x02 \x01(\x04R\x11maxBytesPerSecond\"T\n" +
+	"\x14max_bytes_per_second\x18\xf2\x02 \x01(\x04R\x11maxBytesPerSecond\x12)\n" +
+	"\x10receiver_node_id\x18\xf3\x02 \x01(\x04R\x0ereceiverNodeId\"T\n" +
 	"\x10ReadFileResponse\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12&\n" +
 	"\x0eaccepts_delays\x18\x96\x01 \x01(\bR\racceptsDelaysB5Z3github.com/porchester-graph/bulkmover/api/clusterpbb\x06proto3"

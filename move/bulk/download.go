@@ -137,7 +137,7 @@ func (d *download) receiveOnConnection(
 		ProtocolVersion: target.ProtocolVersion, ClusterId: []byte(target.ClusterID), Group: target.Group,
 		NodeId: target.NodeID, MaxProtocolVersion: target.MaxProtocolVersion,
 		StoreId: d.request.StoreId, File: d.request.File, Offset: offset, Priority: d.request.Priority,
-		MinBytesPerSecond: d.request.MinBytesPerSecond, IsForwarded: isForwarder,
+		MinBytesPerSecond: d.request.MinBytesPerSecond, IsForwarded: isForwarder, ReceiverNodeId: d.service.config.Address.GetNodeID(),
 	}
 	timeout := &waitTimeout{isCumulative: isForwarder, remaining: blockTimeout}
 	if isForwarder {

@@ -103,7 +103,7 @@ func (s *Service) sendFile(ctx context.Context, connection stream, openFile file
 			return err
 		}
 		if delay != noDelay {
-			s.config.Budget.RecordSendDelay(delay, blockBytes)
+			s.config.Budget.RecordSendDelay(request.ReceiverNodeId, delay, blockBytes)
 		}
 		encoded := buffer[:blockHeaderBytes+blockBytes]
 		if _, err := io.ReadFull(file, encoded[blockHeaderBytes:]); err != nil {

@@ -100,6 +100,9 @@ func (s *Service) StageFile(
 ) error {
 	s.activities.beginActivity(ReceiveSync)
 	defer s.activities.endActivity(ReceiveSync)
+	if request.Priority == clusterpb.Priority_PRIORITY_REPAIR {
+		defer s.config.Budget.BeginLateDownload()()
+	}
 	open := func() (io.ReadCloser, error) {
 		// The holder of an upload is also one of its receivers. Only a download obeys the operator's limit.
 		if request.Holder.Decode() == s.config.Address && request.MaxBytesPerSecond == 0 {

@@ -71,6 +71,7 @@ type Budget struct {
 	// computation has no rate. It only holds its waiters during a pause.
 	computation *bucket
 	timeScale   timeScale
+	lag         lagTracker
 
 	// latencyMutex guards the fields up to mutex. It is ordered after mutex.
 	latencyMutex  sync.Mutex
@@ -287,6 +288,9 @@ func (b *Budget) applyLimits() {
 	b.timeScale.setFactor(b.report.TimeScale)
 	for _, d := range b.listDevices() {
 		limit, groupLimit, duration := d.capacity.limit, b.getGroupLimit(d), b.ScaleDuration(d.capacity.blockDuration)
+		if b.isExemptFromGuard(d) {
+			groupLimit = math.Inf(1)
+		}
 		switch d {
 		case b.writes:
 			duration = max(duration, time.Duration(soleWriteShare*float64(b.disk.getSoleWriteTime())))
@@ -307,6 +311,10 @@ func (b *Budget) endTick(now time.Time, tick int64) {
 	linkUsage, isGuarded := 0.0, false
 	for _, d := range b.listDevices() {
 		usage := d.tickBytes / seconds
+		if b.isExemptFromGuard(d) {
+			// The guard would take the excess as a rate that is harmless for every member.
+			usage = min(usage, b.getGroupLimit(d))
+		}
 		if isGuarded = isGuarded || usage > limitingShare*b.getGroupLimit(d); b.isLink(d) {
 			linkUsage = max(linkUsage, usage)
 		}

@@ -18,8 +18,7 @@ const (
 	// A saturated device must also deliver minPeakShare of its most in the latest peakSampleCount. A stall with another
 	// cause fails that test, and a real fall of the capacity passes it within 2 s.
 	minPeakShare, peakSampleCount = 0.9, 56
-	// A limit rises only while bulk work uses bindingShare of it, so it stays near the usage and spreads out bursts. Late
-	// timers and late blocks can take nearly half of a limit that does set the rate.
+	// A limit rises only while bulk work uses bindingShare of it, so it stays near the usage and spreads out bursts.
 	bindingShare = 0.55
 	// Without a measured capacity, the limit starts at initialBytesPerSecond and rises by searchGrowth per sample.
 	initialBytesPerSecond, searchGrowth = 64 << 20, 1.2
@@ -43,12 +42,20 @@ type deviceSample struct {
 	byteCount float64
 	// permitted is the bucket's rate in bytes per second, which the guard may hold below the device's limit.
 	permitted float64
+	// waitTime is the time in which work waited for the bucket.
+	waitTime time.Duration
 	// queueDelay is the time that the device needs for the bytes that it has not yet delivered.
 	queueDelay time.Duration
-	// hasBacklog is true if bytes waited for the device throughout.
-	hasBacklog bool
+	// hasBacklog is true if bytes waited for the device throughout. If isBacklogAmbiguous, they all had one receiver, which can be the
+	// cause. Such a backlog keeps the limit from rising, and does not lower it.
+	hasBacklog, isBacklogAmbiguous bool
 	// stallTime is the duration of the longest operation that has stalled, or 0.
 	stallTime time.Duration
+}
+
+// getUsedBytes counts waitTime in full, although late timers and late blocks lower what the bucket admits in it.
+func (s deviceSample) getUsedBytes() float64 {
+	return max(s.byteCount, s.permitted*s.waitTime.Seconds())
 }
 
 // capacity keeps the rate of one device just below what it can deliver, so that its queue stays short. A saturated
@@ -95,7 +102,7 @@ func (c *capacity) addSample(sample deviceSample) (isMeasured bool) {
 		}
 	}
 	isQueued := c.remainingDistrust == 0 && (sample.hasBacklog || c.hasStallIn(0) && c.limit >= c.minStalledBytesPerSecond)
-	if !isQueued && sample.byteCount >= bindingShare*c.limit*sample.elapsed.Seconds() {
+	if !isQueued && sample.getUsedBytes() >= bindingShare*c.limit*sample.elapsed.Seconds() {
 		c.raiseLimit(sample.elapsed)
 	}
 	return false
@@ -158,8 +165,12 @@ func (c *capacity) hasLastingBacklog(sampleCount int) bool {
 	if c.isMeasurementConfirmed() {
 		requiredBytes = 0
 	}
-	for count := 1; count < c.freshSampleCount && c.samples[len(c.samples)-count].hasBacklog; count++ {
-		byteCount += c.samples[len(c.samples)-count].byteCount
+	for count := 1; count < c.freshSampleCount; count++ {
+		sample := c.samples[len(c.samples)-count]
+		if !sample.hasBacklog || sample.isBacklogAmbiguous {
+			break
+		}
+		byteCount += sample.byteCount
 		if count >= sampleCount && byteCount >= requiredBytes || count == peakSampleCount/2 {
 			return true
 		}

@@ -1,8 +1,10 @@
 package pacing
 
 import (
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -56,9 +58,10 @@ type device struct {
 	bucket   *bucket
 	meter    queueMeter
 	capacity capacity
-	// tickBytes is the part of the limit that the current tick has used. Time in which work waited for the bucket counts
-	// in full, although late timers and late blocks lower what it admits. The guard would lower a limit that seems unused.
+	// tickBytes is the part of the limit that the current tick has used. The guard would lower a limit that seems unused.
 	tickBytes float64
+	// limitBits is capacity.limit after the latest sample, as math.Float64bits, or 0 before the first.
+	limitBits atomic.Uint64
 }
 
 func newDevice(name string, meter queueMeter, class deviceClass) *device {
@@ -74,7 +77,8 @@ func newDevice(name string, meter queueMeter, class deviceClass) *device {
 // so its queues say nothing about the device.
 func (d *device) measureSample(now time.Time, elapsed time.Duration, isDisturbed bool) {
 	sample := deviceSample{elapsed: elapsed, byteCount: float64(d.bucket.takeUsage()), permitted: d.bucket.getRate()}
-	d.tickBytes += max(sample.byteCount, sample.permitted*d.bucket.takeWaitTime().Seconds())
+	sample.waitTime = d.bucket.takeWaitTime()
+	d.tickBytes += sample.getUsedBytes()
 	if d.meter.takeSample(&sample); isDisturbed {
 		sample.hasBacklog, sample.stallTime, sample.queueDelay = false, 0, 0
 	}
@@ -82,6 +86,7 @@ func (d *device) measureSample(now time.Time, elapsed time.Duration, isDisturbed
 		// The margin below the capacity would need 20 to 40 times as long to drain the queue.
 		d.bucket.pauseUntil(now.Add(min(sample.queueDelay, sampleDuration)))
 	}
+	d.limitBits.Store(math.Float64bits(d.capacity.limit))
 }
 
 // delayMeter is the queueMeter of one direction of the link. The delays of one slow peer are too few to count.
@@ -93,6 +98,35 @@ type delayMeter struct {
 	// currentDelay is the lower of the latest two delays. latestDelay was recorded at latestAt.
 	currentDelay, latestDelay time.Duration
 	latestAt                  time.Time
+	// receivers has the latest delays of the two latest receivers, the newer first. Only the outgoing link has any.
+	receivers [2]receiverDelay
+	// singleReceiverCount of delays have had no other receiver's delay to confirm them.
+	singleReceiverCount int
+}
+
+type receiverDelay struct {
+	nodeID     uint64
+	delay      time.Duration
+	recordedAt time.Time
+}
+
+// selectCommonDelay returns the part of a sent block's delay that the latest other receiver has too. A queue in the
+// outgoing link delays the blocks of all receivers. A receiverNodeID of 0 is unknown.
+func (m *delayMeter) selectCommonDelay(receiverNodeID uint64, delay time.Duration) time.Duration {
+	if receiverNodeID == 0 {
+		return delay
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.receivers[0].nodeID != receiverNodeID {
+		m.receivers[1] = m.receivers[0]
+	}
+	m.receivers[0] = receiverDelay{receiverNodeID, delay, time.Now()}
+	if other := m.receivers[1]; time.Since(other.recordedAt) < sampleDuration {
+		return min(delay, other.delay)
+	}
+	m.singleReceiverCount++
+	return delay
 }
 
 // getCurrentDelay returns how long a packet waits in the link's queue now.
@@ -119,8 +153,9 @@ func (m *delayMeter) takeSample(sample *deviceSample) {
 		sample.queueDelay = m.delays[len(m.delays)/4]
 		spread := m.delays[3*len(m.delays)/4] - sample.queueDelay
 		sample.hasBacklog = sample.queueDelay-spread >= m.timeScale.scaleDuration(minLinkBacklog)
+		sample.isBacklogAmbiguous = m.singleReceiverCount >= len(m.delays)
 	}
-	m.delays = m.delays[:0]
+	m.delays, m.singleReceiverCount = m.delays[:0], 0
 }
 
 // RecordReceiveDelay takes the time for which a block of blockBytes that this node has received waited in the network.
@@ -129,16 +164,21 @@ func (b *Budget) RecordReceiveDelay(delay time.Duration, blockBytes int) {
 	b.drainLink(b.receives, delay, blockBytes)
 }
 
-// RecordSendDelay takes that time for a block that this node has sent.
-func (b *Budget) RecordSendDelay(delay time.Duration, blockBytes int) {
+// RecordSendDelay takes that time for a block that this node has sent to receiverNodeID, which is 0 if it is unknown.
+func (b *Budget) RecordSendDelay(receiverNodeID uint64, delay time.Duration, blockBytes int) {
+	delay = b.sendDelays.selectCommonDelay(receiverNodeID, delay)
 	b.sendDelays.recordDelay(delay)
 	b.drainLink(b.sends, delay, blockBytes)
 }
 
 // drainLink lets a late block delay the next ones, because the margin below the link's capacity drains a queue only slowly.
+// The pause is the block's duration at the link's limit. Its longer duration at the guard's limit would take up to half of that
+// limit from a node whose blocks are late at any rate.
 func (b *Budget) drainLink(link *device, delay time.Duration, blockBytes int) {
 	share := float64(delay-b.ScaleDuration(targetLinkDelay)) / float64(b.ScaleDuration(linkDrainDelay))
 	if share > 0 && b.config.FixedBytesPerSecond == 0 {
-		link.bucket.addDebt(int(min(share, 1) * float64(blockBytes)))
+		rate := link.bucket.getRate()
+		limitShare := rate / max(math.Float64frombits(link.limitBits.Load()), rate)
+		link.bucket.addDebt(int(min(share, 1) * limitShare * float64(blockBytes)))
 	}
 }

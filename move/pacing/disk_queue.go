@@ -3,9 +3,12 @@ package pacing
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	stallFactor, stallMargin = 3, 3 * time.Millisecond
 	// Each operation moves the typical duration by 1/medianStepDivisor of it.
 	medianStepDivisor = 32
+	// soleWriteTime describes about the latest soleWriteCount.
+	soleWriteCount = 8
 )
 
 // stallMeter notices the operations of one kind that take far longer than their median. It is a queueMeter.
@@ -39,7 +44,7 @@ func (m *stallMeter) takeSample(sample *deviceSample) {
 
 // diskQueue bounds the bulk writes in progress, and is their queueMeter.
 type diskQueue struct {
-	slots         chan struct{}
+	slots         *semaphore.Weighted
 	writes, syncs stallMeter
 	timeScale     *timeScale
 
@@ -50,41 +55,49 @@ type diskQueue struct {
 	// These cover the time since the latest sample. In fullTime, writerCount was at least diskSlotCount.
 	fullTime       time.Duration
 	completedCount int
-	// soleWriteTime is a low estimate of the duration of a write that finds the disk without another, or 0.
+	// soleWriteTime is the mean duration of a write that finds the disk without another, or 0. A stall counts as
+	// the least that is one. On a starved machine most of it is the wait for a core, far above the lowest duration.
 	soleWriteTime time.Duration
+	// needsSoleWrite makes the next write take every slot. A backlog has no sole write, and can come from blocks that are too
+	// small for the present soleWriteTime.
+	needsSoleWrite bool
 }
 
 func newDiskQueue(scale *timeScale) *diskQueue {
-	return &diskQueue{slots: make(chan struct{}, diskSlotCount), timeScale: scale}
+	return &diskQueue{slots: semaphore.NewWeighted(diskSlotCount), timeScale: scale}
 }
 
 func (q *diskQueue) runWrite(ctx context.Context, write func() error) error {
 	q.mutex.Lock()
-	isSole := q.addWritersLocked(1) == 1
-	q.mutex.Unlock()
-	var duration time.Duration
-	defer func() { q.endWrite(duration, isSole) }()
-	select {
-	case q.slots <- struct{}{}:
-	case <-ctx.Done():
-		isSole = false
-		return ctx.Err()
+	isSole, slotCount := q.addWritersLocked(1) == 1, int64(1)
+	if q.needsSoleWrite {
+		isSole, slotCount, q.needsSoleWrite = true, diskSlotCount, false
 	}
-	defer func() { <-q.slots }()
+	q.mutex.Unlock()
+	if err := q.slots.Acquire(ctx, slotCount); err != nil {
+		q.endWrite(0, false)
+		return err
+	}
 	startedAt := time.Now()
 	err := write()
-	duration = time.Since(startedAt)
+	duration := time.Since(startedAt)
+	q.slots.Release(slotCount)
 	q.writes.recordOperation(duration, q.timeScale)
+	if q.endWrite(duration, isSole) >= diskSlotCount {
+		// The write that has taken the slot is next on this processor. The disk would idle while the caller prepares its next block.
+		runtime.Gosched()
+	}
 	return err
 }
 
-func (q *diskQueue) endWrite(duration time.Duration, isSole bool) {
+func (q *diskQueue) endWrite(duration time.Duration, isSole bool) (remainingWriterCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.addWritersLocked(-1)
 	if q.completedCount++; isSole {
-		q.soleWriteTime = min(duration, cmp.Or(q.soleWriteTime, duration)*(medianStepDivisor+1)/medianStepDivisor)
+		mean := cmp.Or(q.soleWriteTime, duration)
+		q.soleWriteTime = mean + (min(duration, stallFactor*mean+q.timeScale.scaleDuration(stallMargin))-mean)/soleWriteCount
 	}
+	return q.addWritersLocked(-1)
 }
 
 func (q *diskQueue) addWritersLocked(count int) (writerCount int) {
@@ -109,6 +122,7 @@ func (q *diskQueue) takeSample(sample *deviceSample) {
 	defer q.mutex.Unlock()
 	q.addWritersLocked(0)
 	sample.hasBacklog = q.fullTime.Seconds() >= backlogShare*sample.elapsed.Seconds()
+	q.needsSoleWrite = sample.hasBacklog
 	if sample.hasBacklog && sample.stallTime == 0 && q.completedCount > 0 {
 		sample.queueDelay = sample.elapsed * time.Duration(max(q.writerCount-diskSlotCount, 0)) / time.Duration(q.completedCount)
 	}
