@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Pacing and overload
 
 - [Pacing bulk work](pacing.md)
+- [A guard that holds the typical delay](guard-typical-delay.md)
 - [Where the time of a move goes, on one machine](time-one-machine.md)
 - [Where a move's time goes on separate machines](time-separate-machines.md)
 - [Where the time goes with 1,002 nodes](time-1002-nodes.md)

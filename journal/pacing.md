@@ -1,6 +1,6 @@
 # Pacing bulk work
 
-[Device limits and one guard](#device-limits-and-one-guard) is the present design, with [a guard of small steps](#a-guard-of-small-steps). The sections before them describe the controllers that they replaced.
+[Device limits and one guard](#device-limits-and-one-guard) is the present design, with [a guard that holds the typical delay](guard-typical-delay.md). The other sections describe the controllers that they replaced.
 
 ## Problem
 

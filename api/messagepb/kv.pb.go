@@ -2055,9 +2055,12 @@ type CallBatch struct {
 	// The node may abandon these calls after this time; 0 is no limit.
 	TimeoutMs uint32 `protobuf:"varint,1,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// At most 1,024.
-	Calls         []*CallBatch_Call `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Calls []*CallBatch_Call `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Optional: the sent_at_us of a recent ResultBatch, plus the microseconds since the client received that.
+	// The node derives the client's round trip from it, which only the pacing of moves uses.
+	EchoedSentAtUs uint64 `protobuf:"varint,3,opt,name=echoed_sent_at_us,json=echoedSentAtUs,proto3" json:"echoed_sent_at_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CallBatch) Reset() {
@@ -2104,9 +2107,18 @@ func (x *CallBatch) GetCalls() []*CallBatch_Call {
 	return nil
 }
 
+func (x *CallBatch) GetEchoedSentAtUs() uint64 {
+	if x != nil {
+		return x.EchoedSentAtUs
+	}
+	return 0
+}
+
 type ResultBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*ResultBatch_Result  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*ResultBatch_Result  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The microseconds from the start of the stream until the node sent this message.
+	SentAtUs      uint64 `protobuf:"varint,2,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2146,6 +2158,13 @@ func (x *ResultBatch) GetResults() []*ResultBatch_Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *ResultBatch) GetSentAtUs() uint64 {
+	if x != nil {
+		return x.SentAtUs
+	}
+	return 0
 }
 
 // Refusal is the status detail of a request that did not and will not take effect.
@@ -2662,11 +2681,12 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x0fSnapshotRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12%\n" +
 	"\x0esnapshot_token\x18\x02 \x01(\fR\rsnapshotToken\"\x12\n" +
-	"\x10SnapshotResponse\"\xb8\x03\n" +
+	"\x10SnapshotResponse\"\xe3\x03\n" +
 	"\tCallBatch\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x122\n" +
-	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x1a\xd7\x02\n" +
+	"\x05calls\x18\x02 \x03(\v2\x1c.bulkmover.v1.CallBatch.CallR\x05calls\x12)\n" +
+	"\x11echoed_sent_at_us\x18\x03 \x01(\x04R\x0eechoedSentAtUs\x1a\xd7\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x06method\x18\x02 \x01(\x0e2#.bulkmover.v1.CallBatch.Call.MethodR\x06method\x12\x18\n" +
@@ -2683,9 +2703,11 @@ const file_bulkmoverpb_kv_proto_rawDesc = "" +
 	"\x10METHOD_MULTI_GET\x10\x06\x12\x0f\n" +
 	"\vMETHOD_SCAN\x10\a\x12\x10\n" +
 	"\fMETHOD_BATCH\x10\b\x12\x1d\n" +
-	"\x18METHOD_CONDITIONAL_BATCH\x10\x90\x03\"\xbe\x01\n" +
+	"\x18METHOD_CONDITIONAL_BATCH\x10\x90\x03\"\xdc\x01\n" +
 	"\vResultBatch\x12:\n" +
-	"\aresults\x18\x01 \x03(\v2 .bulkmover.v1.ResultBatch.ResultR\aresults\x1as\n" +
+	"\aresults\x18\x01 \x03(\v2 .bulkmover.v1.ResultBatch.ResultR\aresults\x12\x1c\n" +
+	"\n" +
+	"sent_at_us\x18\x02 \x01(\x04R\bsentAtUs\x1as\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +

@@ -28,8 +28,6 @@ const (
 	receiveHeadroom = 1.1
 	// A limit counts as what sets the rate from limitingShare of it.
 	limitingShare = 0.85
-	// A longer round trip of the clients counts as maxClientRoundTrip, which bounds the harm to a near client with few requests.
-	maxClientRoundTrip = 5 * time.Millisecond
 	// logTicks is the interval of the debug log's line with all limits.
 	logTicks = 5
 	// During bulk work, Run wakes every heartbeatInterval. A delay of minProcessStall shows that the process has stalled.
@@ -78,8 +76,8 @@ type Budget struct {
 	clock         groupClock
 	input         guardInput
 	measuredPause pause
-	// addedClientDelay is the part of the clients' round trip that clientDelayMs does not cover.
-	addedClientDelay time.Duration
+	// nearestRoundTrip is the argument of SetClientRoundTrip.
+	nearestRoundTrip time.Duration
 
 	mutex sync.Mutex
 	// guard is in use while no other member leads.
@@ -135,33 +133,6 @@ func NewBudget(config Config) *Budget {
 }
 
 func (b *Budget) listDevices() []*device { return []*device{b.reads, b.sends, b.receives, b.writes} }
-
-// RecordRequest counts a foreground request of any size that began at startedAt and has just ended. isFailed is
-// true if it timed out or was refused because of the load.
-func (b *Budget) RecordRequest(signal Signal, startedAt time.Time, isFailed bool) {
-	// The request has also waited in this node's incoming link before startedAt, and its response will in the outgoing one.
-	latency := time.Since(startedAt) + b.receiveDelays.getCurrentDelay() + b.sendDelays.getCurrentDelay()
-	b.latencyMutex.Lock()
-	defer b.latencyMutex.Unlock()
-	latency += b.addedClientDelay
-	requests := &b.input.requests[signal]
-	if b.measuredPause.isSettledAt(b.clock.getTime(startedAt)) {
-		requests = &b.input.pausedRequests[signal]
-	}
-	if isFailed {
-		requests.FailureCount++
-	} else {
-		requests.Record(latency)
-	}
-}
-
-// SetClientRoundTrip takes the time that the nearest client's requests spend in an idle network. It is part of their
-// latency with and without bulk work, so the guard would otherwise hold them to a lower ratio than it promises.
-func (b *Budget) SetClientRoundTrip(roundTrip time.Duration) {
-	b.latencyMutex.Lock()
-	defer b.latencyMutex.Unlock()
-	b.addedClientDelay = max(min(roundTrip, maxClientRoundTrip)-clientDelayMs*time.Millisecond, 0)
-}
 
 // GetReport returns what this node tells the other members.
 func (b *Budget) GetReport() *clusterpb.PacingReport {

@@ -142,8 +142,7 @@ func (g *delayGuard) measureWindow(window *busyWindow, baseline baselineSummary)
 func (g *delayGuard) updateTarget(window *busyWindow, baseline baselineSummary) {
 	lowest := minTarget
 	if baseline.isNoisy {
-		// Jitter also lengthens the clients' own round trips, which makes a delay a smaller share of their p99.
-		lowest = max(minNoisyTarget, 1-baseline.typical.p50/baseline.p99)
+		lowest = minNoisyTarget
 	}
 	excessShare := baseline.measureSlowShare(&window.requests) - baseline.slowShare - allowedSlowShare
 	g.target = min(max(g.target-targetGain*excessShare, lowest), maxTarget)

@@ -208,7 +208,7 @@ func (g *guard) schedulePause(tick int64) {
 	isUrgent, isDue := false, isPauseWindow(index, routinePeriodWindows)
 	for signal := range g.signals {
 		guarded := &g.signals[signal]
-		isUrgent = isUrgent || guarded.delays.needsPause() || !guarded.hasBaseline() && g.window[signal].GetCount() > 1
+		isUrgent = isUrgent || guarded.delays.needsPause() || guarded.needsBaseline(&g.window[signal])
 		isDue = isDue || guarded.isSuspicious() && isPauseWindow(index, suspiciousPeriodWindows)
 	}
 	if isUrgent && !isDue && g.pauseCredit >= 1 {

@@ -216,3 +216,17 @@ func TestIsolatedSlowWindowsLowerTheRateOfAShortMove(t *testing.T) {
 		t.Error("expected at most 2 for seven seeds of eight, at 170 MB/s or more")
 	}
 }
+
+func TestNewLeaderKeepsItsPredecessorsLimitUntilItHasABaseline(t *testing.T) {
+	const inheritedLimit = 60 * megabyte
+	m := newGuardModel(1)
+	m.followLeader(inheritedLimit, groupUsage{inheritedLimit, inheritedLimit})
+	for tickCount := 0; !m.signals[ReadLatency].hasBaseline(); tickCount++ {
+		if rate := m.runTicks(1, true, 0); rate > inheritedLimit || tickCount > 20 {
+			t.Fatalf("after %d ticks without a baseline, the rate is %.0f MB/s; expected at most 60, for at most 20 ticks", tickCount, rate/megabyte)
+		}
+	}
+	if m.runTicks(20, true, 0); m.runTicks(1, true, 0) < 240*megabyte {
+		t.Error("expected the device's 250 MB/s within 2 s of the first pause")
+	}
+}

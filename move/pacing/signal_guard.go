@@ -37,10 +37,19 @@ func (g *signalGuard) getLimit() float64 { return min(g.delays.limit, g.stalls.l
 
 func (g *signalGuard) hasBaseline() bool { return len(g.baseline.windows) > 0 }
 
+// needsBaseline reports whether a window has enough requests to protect, and nothing to compare them with.
+func (g *signalGuard) needsBaseline(requests *histogram.Histogram) bool {
+	return !g.hasBaseline() && requests.GetCount() > 1
+}
+
 // isSuspicious reports whether more pauses would show sooner that slow requests, or a reduction, have another cause.
 func (g *signalGuard) isSuspicious() bool { return g.delays.isSuspicious() || g.stalls.isSuspicious() }
 
 func (g *signalGuard) addWindow(window *busyWindow) {
+	if g.needsBaseline(&window.requests) {
+		// A new leader keeps its predecessor's limit until the first pause.
+		return
+	}
 	if !g.hasBaseline() || window.requests.GetCount() == 0 {
 		// Nothing shows harm, and the devices have their own limits.
 		g.delays.limit = max(g.delays.limit, 2*window.usage)

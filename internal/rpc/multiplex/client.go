@@ -180,6 +180,7 @@ type clientStream struct {
 	sentCount int
 	// latency is a moving average over the first call of each message received.
 	latency time.Duration
+	echo    echoClock
 	// neighborSentAt is when the latest call with isNeighbor was sent.
 	neighborSentAt time.Time
 	// The unsent queues can include calls that have ended, which are never sent. Writes have their own, with up to
@@ -327,7 +328,9 @@ func (s *clientStream) markSentLocked(calls []*Call) *bulkmoverpb.CallBatch {
 			latestDeadline = call.deadline
 		}
 	}
-	s.sentCount += len(batch.Calls)
+	if s.sentCount += len(batch.Calls); len(batch.Calls) > 0 {
+		batch.EchoedSentAtUs = s.echo.takeEcho(now)
+	}
 	if !isUnlimited {
 		batch.TimeoutMs = uint32(min(max(time.Until(latestDeadline).Milliseconds(), 0)+1, math.MaxUint32))
 	}
@@ -341,7 +344,9 @@ func (s *clientStream) receiveResults() error {
 		if err != nil {
 			return err
 		}
+		now := time.Now()
 		s.mutex.Lock()
+		s.echo.observeResults(batch.SentAtUs, now)
 		for _, result := range batch.Results {
 			if call := s.pending[result.Id]; call != nil && call.isSent {
 				delete(s.pending, result.Id)
@@ -350,7 +355,7 @@ func (s *clientStream) receiveResults() error {
 		}
 		s.sentCount -= len(answered)
 		if len(answered) > 0 {
-			s.latency += (time.Since(answered[0].sentAt) - s.latency) / latencyAverageMessages
+			s.latency += (now.Sub(answered[0].sentAt) - s.latency) / latencyAverageMessages
 		}
 		canSend := s.canSendLocked()
 		s.mutex.Unlock()

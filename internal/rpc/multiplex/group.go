@@ -45,12 +45,12 @@ func isRead(call *bulkmoverpb.CallBatch_Call) bool {
 }
 
 // startGroup starts or refuses each of calls. A timeout of 0 is no limit.
-func (s *Server) startGroup(stream *serverStream, calls []*bulkmoverpb.CallBatch_Call, timeout time.Duration) {
+func (s *Server) startGroup(ctx context.Context, stream *serverStream, calls []*bulkmoverpb.CallBatch_Call, timeout time.Duration) {
 	group := &callGroup{stream: stream}
 	if timeout > 0 {
-		group.ctx, group.cancel = context.WithTimeout(stream.ctx, timeout)
+		group.ctx, group.cancel = context.WithTimeout(ctx, timeout)
 	} else {
-		group.ctx, group.cancel = context.WithCancel(stream.ctx)
+		group.ctx, group.cancel = context.WithCancel(ctx)
 	}
 	group.runningCount.Store(int64(len(calls)))
 	stream.groups.Add(1)

@@ -119,7 +119,8 @@ type resultMessage struct {
 var resultMessagePool = sync.Pool{New: func() any { return new(resultMessage) }}
 
 // send ends the use of m.
-func (m *resultMessage) send(stream bulkmoverpb.KV_MultiplexServer) error {
+func (m *resultMessage) send(stream bulkmoverpb.KV_MultiplexServer, sentAtUs uint64) error {
+	m.batch.SentAtUs = sentAtUs
 	// Every codec copies a message's unknown fields to its output, and has done so when Send returns.
 	m.batch.ProtoReflect().SetUnknown(m.encoded)
 	err := stream.Send(&m.batch)

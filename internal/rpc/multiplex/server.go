@@ -70,11 +70,6 @@ func NewServer(handler Handler, budget *resources.Budget) *Server {
 	return s
 }
 
-type streamKey struct{}
-
-// IsMultiplexed reports whether ctx is that of a call that a Server has passed to its handler.
-func IsMultiplexed(ctx context.Context) bool { return ctx.Value(streamKey{}) != nil }
-
 // Close ends the idle workers. Every call of Serve must have returned.
 func (s *Server) Close() { s.workers.Close() }
 
@@ -83,7 +78,7 @@ func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
-	accepted := &serverStream{server: s, stream: stream, ctx: context.WithValue(stream.Context(), streamKey{}, true)}
+	accepted := &serverStream{server: s, stream: stream, startedAt: time.Now()}
 	accepted.hasResults.L, accepted.hasSpace.L = &accepted.mutex, &accepted.mutex
 	var sender sync.WaitGroup
 	sender.Go(accepted.sendResults)
@@ -101,8 +96,9 @@ func (s *Server) Serve(stream bulkmoverpb.KV_MultiplexServer) error {
 			return bulkmoverpb.NewInvalid("the message has more calls than the limit of %d",
 				bulkmoverpb.MaxMultiplexedCalls)
 		}
+		ctx := accepted.newCallContext(batch.EchoedSentAtUs)
 		for calls := range slices.Chunk(batch.Calls, maxGroupCalls) {
-			s.startGroup(accepted, calls, time.Duration(batch.TimeoutMs)*time.Millisecond)
+			s.startGroup(ctx, accepted, calls, time.Duration(batch.TimeoutMs)*time.Millisecond)
 			if accepted.excessCount >= excessCallsPerYield {
 				accepted.excessCount = 0
 				pacing.YieldToRequests()
@@ -124,15 +120,17 @@ func encodeStatus(err error) []byte {
 }
 
 type serverStream struct {
-	server *Server
-	stream bulkmoverpb.KV_MultiplexServer
-	ctx    context.Context
+	server    *Server
+	stream    bulkmoverpb.KV_MultiplexServer
+	startedAt time.Time
 	// groups counts the call groups that have a call in progress.
 	groups sync.WaitGroup
 	// lastPartition is that of the latest call, which usually saves allocating its name. Only Serve's goroutine uses it.
 	lastPartition string
 	// excessCount is the number of calls that their share has queued or refused since the latest yield, likewise.
 	excessCount int
+	// roundTrip is the latest that the client has echoed, likewise.
+	roundTrip time.Duration
 
 	mutex                sync.Mutex
 	hasResults, hasSpace sync.Cond
@@ -205,6 +203,6 @@ func (s *serverStream) sendResults() {
 		}
 		s.hasSpace.Signal()
 		// A failure ends the stream, which Serve reports. The queue must still be drained.
-		_ = message.send(s.stream)
+		_ = message.send(s.stream, s.getClockUs())
 	}
 }

@@ -34,7 +34,9 @@ type requestWork struct {
 
 // recordRequest counts a request that has ended with err. A failure counts for pacing if load can cause it. A partition
 // that is held to its share does not count for pacing: its latency says nothing about the harm of a move.
-func (s kvServer) recordRequest(name string, kind fairshare.Kind, startedAt time.Time, work requestWork, err error) {
+func (s kvServer) recordRequest(
+	ctx context.Context, name string, kind fairshare.Kind, startedAt time.Time, work requestWork, err error,
+) {
 	signal := pacing.ReadLatency
 	if kind == fairshare.KindWrite {
 		signal = pacing.WriteLatency
@@ -51,7 +53,7 @@ func (s kvServer) recordRequest(name string, kind fairshare.Kind, startedAt time
 		return
 	}
 	if !isLimited {
-		s.budget.RecordRequest(signal, startedAt, err != nil)
+		s.budget.RecordRemoteRequest(signal, startedAt, multiplex.GetRoundTrip(ctx), err != nil)
 	}
 }
 
@@ -75,7 +77,7 @@ func (s kvServer) readOwnedStore(
 	if err == nil && key != nil {
 		err = checkKeyInBounds(name, owned.Bounds, key)
 	}
-	s.recordRequest(name, kind, start.startedAt, work, err)
+	s.recordRequest(ctx, name, kind, start.startedAt, work, err)
 	return owned, err
 }
 
@@ -181,7 +183,7 @@ func (s kvServer) applyInRange(ctx context.Context, write *clusterpb.Write) (par
 	}
 	s.keySampler.RecordRequest(write.Partition, len(write.Mutations), func(index int) []byte { return write.Mutations[index].Key })
 	result, err := s.replica.Write(ctx, write, 0)
-	s.recordRequest(write.Partition, fairshare.KindWrite, startedAt, requestWork{byteCount: byteCount}, err)
+	s.recordRequest(ctx, write.Partition, fairshare.KindWrite, startedAt, requestWork{byteCount: byteCount}, err)
 	if err == nil || !needsResultLookup(write, bulkmoverpb.GetRefusal(err)) {
 		return result, err
 	}

@@ -71,7 +71,7 @@ func (s kvServer) ScanSnapshot(ctx context.Context, request *bulkmoverpb.ScanSna
 		})
 		return err
 	})
-	s.recordRequest(name, fairshare.KindScan, startedAt, work, err)
+	s.recordRequest(ctx, name, fairshare.KindScan, startedAt, work, err)
 	return response, err
 }
 
