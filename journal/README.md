@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Carrying files: plain connections, grants, forwarding and a window per link](bulk-transport.md)
 - [Direct writes for staged files](staging-writes.md)
 - [The cost of exporting a chunk](export-speed.md)
+- [Where the check of a chunk runs, and what it costs](chunk-check-cost.md)
 - [Catching up with writes to a moving partition](catch-up.md)
 - [The writes that change batches omit](omitted-writes.md)
 - [Which replicas a cutover waits for](cutover-wait.md)
@@ -27,9 +28,13 @@ Each file records one design decision: the problem, the options with their numbe
 - [A guard that holds the typical delay](guard-typical-delay.md)
 - [Where the time of a move goes, on one machine](time-one-machine.md)
 - [Where a move's time goes on separate machines](time-separate-machines.md)
+- [Where a move's time goes on noisy machines](time-noisy-machines.md)
+- [The replica on the machine with the most steal time](last-replica.md)
+- [What lowers the clients' latency at a given rate](foreground-beside-bulk.md)
 - [Where the time goes with 1,002 nodes](time-1002-nodes.md)
 - [A fair share for each partition](fair-shares.md)
 - [An overload that grows slowly, or lasts](gradual-overload.md)
+- [The reads of a busy partition's writes](low-priority-writes.md)
 - [Moves off a hot group](hot-sources.md)
 - [Writes to a group that cannot keep up](overload.md)
 - [A cheaper foreground](foreground-cost.md)
@@ -49,6 +54,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The request path at 120,000 calls/s](request-path.md)
 - [The cost of saturated requests](request-cost.md)
+- [A leader's garbage and CPU time](request-garbage.md)
+- [The release binary uses cgo](release-build.md)
 - [The time of each feature through each interface](interface-times.md)
 - [The memory of unary calls](request-memory.md)
 - [Followers serve reads](follower-reads.md)
