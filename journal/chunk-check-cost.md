@@ -36,6 +36,7 @@ make Pebble return something else: key suffixes, external values, sequence numbe
 | The second pass, and at most one yield in 75 µs | 0.39, 0.39, 0.43 | 0.91, 1.23, 1.12 | 1.02, 1.17, 0.89 |
 
 The second pass was to avoid a wait for the CPU's stores, and cost as much as it saved. A scan yielded after each 16 KiB, which is every 8 µs for `blobs`; that was a tenth of its profile. The limit on yields is kept, for every scan.
+By itself, in three later pairs, it took the check of `blobs` from 0.42, 0.55 and 0.52 s/GB to 0.39, 0.48 and 0.44, and their read-back from 0.32, 0.39 and 0.40 to 0.31, 0.34 and 0.36. Exports did not change.
 
 ## Whole moves
 
@@ -62,6 +63,7 @@ A table's index is at its end, so a receiver cannot find the blocks of a partial
 
 The sizes are not trusted: the check fails unless the table's index starts with exactly those blocks. The decoder runs as a coroutine of the goroutine that writes the file, on the bytes that this then hashes. It
 needs no CPU slot, because the download is paced and one write takes under 0.5 ms to decode. The copy, its accounting and its second hash are gone. A file that is staged already, or whose exporter reports no sizes, is still read from the disk.
+That is a cost: with an exporter of an earlier release, or a host that sets no `Buffer.BlockSizes`, every chunk is now read back, one at a time. It was not measured.
 
 A restore's chunks are no longer checked by each replica. The replica that receives the upload computes the summary from the file, which is that check.
 

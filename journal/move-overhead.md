@@ -140,7 +140,7 @@ The mover's calls were logged again after [the check of chunks](chunk-check-cost
   First moves of 2 GB on `fast`, alternately: with that start, 2% took 0.66 and 0.74 s, and the moves ran at 365 and 446 MB/s with ratios of 1.66 and 1.54. With four times the starting limits, of the guard and of the devices,
   it took 0.45 s twice, at 451 and 491 MB/s and ratios of 1.93 and 1.90.
 - **From 100% to the acknowledgement,** single moves of `blobs` take 0.1 s or less. `edges` took 0.2 to 0.9 s: the check of the last chunks, which now runs during their download, and up to 0.7 s of warming at a low limit of the guard.
-- **A partition of 100 MB takes 3.1 s** on four shared cores, with this code and before it. It starts with full chunks, so the destination's search begins only after 0.7 s. Small first chunks would overlap the two searches, for about 16 tables instead of 4; that was not built.
+- **A partition of 100 MB takes 3.1 s** on four shared cores, with this code and before it. It starts with full chunks, so the destination's search begins only after 0.7 s. First chunks of a sixteenth of the partition overlap the two searches: 2.4, 2.1 and 2.4 s against 3.1, 4.3 and 1.9, alternately. That is within the spread and made 11 tables instead of 4, so it was not kept.
   A nearly empty one takes 0.2 s, and one of 1 MB 0.3 to 0.4 s.
 
 ## Forwarded blocks
@@ -156,3 +156,20 @@ An earlier release sends no count, and the forwarder then keeps the blocks as be
 | After (`reference`) | 52, 67 |
 
 Under four shared moves the followers' added RSS did not change visibly: 377 to 451 before, and 341 to 442 MiB after, in two runs each. Their exports then take the memory that is freed.
+
+## What a receiver's CPU time consists of
+
+`perf` on a forwarding follower, with the check during the download but before the change above: 800 MB of `blobs`, idle, on `fast` with TLS at a fixed rate, and files in memory. It took 2.4 s/GB, and the leader 1.2.
+
+| Work | CPU s/GB |
+| --- | --- |
+| The kernel's write to the file system in memory | 0.48 |
+| The sockets' system calls | 0.37 |
+| AES, in both directions | 0.36 |
+| Copies in TLS and in the emulated link | 0.17 |
+| The scheduler's search for work | 0.14 |
+| The copies into the write buffer and into the send buffer | 0.10 |
+| The check: its copy, checksums and hashes | 0.12 |
+
+The rest is in parts of 0.06 or less. **The goal of 2 s/GB is met by the leader and the exporters, and not by a forwarder.** Under traffic, 5 GB with TLS added 3.5 s/GB to each forwarder, 1.0 to the leader and 0.8 to each exporter (one run, 4% steal time).
+Without TLS and without the guard, 4 GB added 2.2, 0.9 and 1.0, at 724 MB/s and a ratio of 6.5. Removing the two copies would gain 4%, so they stay. Shared moves without the guard ran at 80 to 90 MB/s with ratios of 2.4 and more, so latency limits both cases before CPU time does.
