@@ -3,7 +3,7 @@
 ## The problem
 
 In four shared moves a leader used 2.6 of four cores, allocated 108 MB/s and collected every 6 s. Each collection suspends bulk work, and delays requests for about 30 ms.
-Copies of values were 30% of those bytes: a read copied its value twice on the leader, and twice more on the client.
+Copies of values, the emulated connections' included, were about 30% of those bytes: a read copied its value twice on the leader, and twice more on the client.
 
 ## Changes
 
@@ -24,6 +24,19 @@ Each figure is one run of `bench traffic --shape blobs --size 50MB --reads 10000
 
 No byte on the wire changes, except that a value now precedes `found`.
 
+### Shared moves
+
+Four moves of 1.25 GB, alternately without and with all four changes. The host's steal time fell from run to run, so **these runs show less garbage, and no gain of the rate or the ratio.** A first pair exceeded its timeout of 120 s.
+
+| Build | Steal time | MB/s (worst ratio) | Leaders' cores | Their MB/s allocated |
+| --- | --- | --- | --- | --- |
+| Before | 13% | 55 (9.6) | 3.2, 3.2 | 79, 75 |
+| After | 23% | 53 (2.8) | 2.8, 2.8 | 44, 50 |
+| Before | 9% | 66 (2.8) | 3.5, 3.4 | 94, 80 |
+| After | 1% | 79 (2.27) | 3.5, 3.4 | 62, 61 |
+| Before | 0% | 85 (2.02) | 3.5, 3.4 | 82, 77 |
+| After | 0% | 91 (1.80) | 3.2, 3.0 | 52, 54 |
+
 ## Where the CPU time goes
 
 These are percent of a leader with `reference` traffic alone, from `perf`. No function of the project has over 2% of its own.
@@ -39,8 +52,8 @@ These are percent of a leader with `reference` traffic alone, from `perf`. No fu
 | Receiving through the emulated connections | 6 |
 
 **Much of that time is the cost of idle cores.** The same 11,500 requests/s cost a leader 1.1 to 1.2 cores when the whole cluster shared four busy ones, and 1.7 when it had eight.
-A leader's threads sleep about 19,000 times a second, and I infer that each resumes with cold caches. The scheduler's share fell to 9 to 12% during shared moves. So 2.6 of four cores overstates how near the leader is to its limit:
-a runnable goroutine of the request path waited 0.01 to 0.10 ms on average, and at most 0.7 ms at the p99.
+A leader's threads sleep about 19,000 times a second, and I infer that each resumes with cold caches. The scheduler's share fell to 9 to 12% during shared moves.
+In moves of 60 MB/s, at 2.6 cores, a runnable goroutine of the request path waited 0.01 to 0.10 ms on average, and at most 0.7 ms at the p99. The moves above, at 3.0 to 3.5 cores, were not traced.
 
 ## What did not pay
 
@@ -62,6 +75,7 @@ Less garbage saved no measurable CPU time. a and b make reads wait for each othe
 
 - **Huge pages** for `malloc` and the executable, and for the Go heap once a second, gave 1.16 to 1.21 cores against 1.10 to 1.20, in three runs each on four cores.
 - **Page faults** are 7% of a leader in its first moves, while its heap first grows. They then fall from 8,000 a second to 500, so touching the heap in advance would help only after a start. Not built.
+  Making the runtime clear each new span, so that no page faults for a read and again for a write, did not lower the count in two pairs of runs.
 - **A Raft transport without gRPC** would save about 5% in shared moves, by the profile and the number of wake-ups. It would need its own keepalive, reconnection and version checks. Not built.
 - **Shorter collections.** Marking takes 13 ms, and the sweep's first 10 ms delay requests too. Before the changes, one collection in 7 s held 12% of the slowest 1% of the waits for a read round.
   Each goroutine that allocates must mark at least 64 KiB, which no setting changes. Stacks are a fifth of the marking, and no other part stands out.
