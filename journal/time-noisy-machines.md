@@ -49,3 +49,21 @@ Plain streams both ways, under as many requests, had these p99 ratios of reads i
 
 One way, they had at most 1.3, 1.6 and 1.5 at 100, 180 and 240 MB/s, against a noisy baseline; the median phase had 1.6, 2.2 and 2.5.
 [foreground-beside-bulk.md](foreground-beside-bulk.md) has what else was tried at a fixed rate.
+
+## The guard that holds the typical delay
+
+**The question.** What rate and paired ratio does it reach in shared moves, and does a higher target on noisy hosts help? Each cell is one paired run without the final checks: the slowest MB/s, the worst ratio, and the worst paired ratio.
+
+| Build | First set | Second set | Third set | Steal time of the nodes, % |
+| --- | --- | --- | --- | --- |
+| 03d5bf89, with a lagging follower's exemption | 39, 2.1, 7.1 | 72, 4.6, 30 | 29, 2.3, 3.3 | 5 to 56 |
+| c94a2608, which counts the clients' round trip; other machines | 21, over 1% failed, 1.6 | 57, 2.7, 4.9 | 38, 4.1, 11 | 3 to 83 |
+| The same with a target of 0.7 to 0.8 on noisy hosts | 44, 21, 6.1 | 24, 3.6, 2.0 | 33, none, 6.3 | Not summed |
+
+The higher target was not kept. These ratios mostly measure the hosts. In the run with 30, the leader lost 3 to 5 cores to steal time for 18 s, in the pauses too, and its p99 reached 2 s while it received 30 MB/s.
+In the one with 21 MB/s, a follower's disk served under 10 MB/s for most of a minute, and the other group's baseline p99 was 72 ms. In the one without a ratio, the generator sent its requests up to 9 s late.
+
+## After
+
+**The question.** Do three paired runs each of 16 GB and of shared moves reach 80 MB/s within 2x, or what plain streams reach on the same machines? Does the last replica end within a tenth of the move's duration?
+Each run has its own set of machines.

@@ -129,6 +129,9 @@ func (c *capacity) reduceLimit(delivered float64) {
 	case c.futileReductionCount >= maxFutileReductionCount:
 		c.limit, c.measured, c.remainingDistrust = c.limitBeforeReductions, 0, distrustTime
 		return
+	case delivered == c.minStalledBytesPerSecond:
+		// The floor is no measurement, so it confirms none.
+		c.holdTime = minHoldTime
 	case !isHeld && delivered < sameCapacityFactor*c.measured && c.measured < sameCapacityFactor*delivered:
 		c.holdTime = min(holdFactor*c.holdTime, c.maxHoldTime)
 	default:

@@ -59,8 +59,16 @@ func TestOnlyTheDownloadsOfALaggingFollowerExceedTheGuardsLimit(t *testing.T) {
 	hints := Hints{"disk": deviceLimit, "incoming link": deviceLimit, "outgoing link": deviceLimit}
 	synctest.Test(t, func(t *testing.T) {
 		budget := startBudget(t, hints, guardLimit)
+		for range 20 {
+			end := budget.BeginLateDownload()
+			time.Sleep(2 * tickDuration)
+			if end(); budget.GetRate() != guardLimit {
+				t.Fatalf("the rate after short waits is %.0f bytes/s; expected the guard's limit", budget.GetRate())
+			}
+			time.Sleep(time.Millisecond)
+		}
 		end := budget.BeginLateDownload()
-		time.Sleep(2 * tickDuration)
+		time.Sleep(minLagTime + 2*tickDuration)
 		for name, newPacer := range map[string]func(Work) Pacer{"receives": budget.NewReceivePacer, "writes": budget.NewWritePacer} {
 			if rate := measureRate(time.Second/2, newPacer, func(int, int) {}); rate < 0.95*deviceLimit {
 				t.Errorf("%s ran at %.0f bytes/s; expected the device's limit", name, rate)
@@ -80,13 +88,16 @@ func TestOnlyTheDownloadsOfALaggingFollowerExceedTheGuardsLimit(t *testing.T) {
 }
 
 func TestLaggingLeaderKeepsTheGuardsLimit(t *testing.T) {
-	budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
-	budget.ObservePeer(2, false, &clusterpb.PacingReport{})
-	budget.report = &clusterpb.PacingReport{GroupBytesPerSecond: 10 * megabyte}
-	defer budget.BeginLateDownload()()
-	if budget.applyLimits(); budget.GetRate() != 10*megabyte {
-		t.Errorf("the rate is %.0f bytes/s; expected the guard's limit", budget.GetRate())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(Config{Logger: slog.New(slog.DiscardHandler)})
+		budget.ObservePeer(2, false, &clusterpb.PacingReport{})
+		budget.report = &clusterpb.PacingReport{GroupBytesPerSecond: 10 * megabyte}
+		defer budget.BeginLateDownload()()
+		time.Sleep(minLagTime)
+		if budget.applyLimits(); budget.GetRate() != 10*megabyte {
+			t.Errorf("the rate is %.0f bytes/s; expected the guard's limit", budget.GetRate())
+		}
+	})
 }
 
 func TestLateBlocksCostLittleOfAGuardsLimitFarBelowTheLinks(t *testing.T) {
@@ -174,5 +185,24 @@ func TestWaitsForACoreDoNotLowerTheWriteLimit(t *testing.T) {
 				t.Errorf("seed %d: the rate is %.0f bytes/s; expected at least 80 of the guard's 100 MB/s", seed, rate)
 			}
 		})
+	}
+}
+
+func TestLimitRecoversSoonAfterStallsHaveHeldItAtItsFloor(t *testing.T) {
+	const recoveryTime = 3500 * time.Millisecond
+	for stallDuration := 10 * time.Second; stallDuration < time.Minute; stallDuration += 3 * time.Second {
+		c := capacity{deviceClass: diskClass}
+		c.restoreLimit(250 * megabyte)
+		for range stallDuration / sampleDuration {
+			c.addSample(deviceSample{
+				elapsed: sampleDuration, byteCount: 40 * megabyte * sampleDuration.Seconds(), permitted: c.limit, stallTime: sampleDuration,
+			})
+		}
+		for range recoveryTime / sampleDuration {
+			c.addSample(deviceSample{elapsed: sampleDuration, byteCount: min(c.limit, 250*megabyte) * sampleDuration.Seconds(), permitted: c.limit})
+		}
+		if c.limit < 250*megabyte {
+			t.Errorf("%v after stalls of %v, the limit is %.0f bytes/s; expected at least 250 MB/s", recoveryTime, stallDuration, c.limit)
+		}
 	}
 }
