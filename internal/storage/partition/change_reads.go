@@ -27,15 +27,17 @@ const (
 	minChangePause, maxChangePause     = time.Millisecond, 10 * time.Millisecond
 )
 
-// getChangeCoreCount returns how many of the node's cores the reads of one batch may occupy.
-func getChangeCoreCount(coreCount int) int { return max(coreCount*3/4, 1) }
+// countWorkersWithinCores returns how many workers occupy the three quarters of the cores that one batch may have.
+func countWorkersWithinCores(coreCount int, diskWaitShare float64) int {
+	return int(float64(max(coreCount*3/4, 1)) / (1 - diskWaitShare))
+}
 
-// selectChangeWorkers takes the key count of a batch, and the time that a worker has needed for each key so far. That time
-// does not tell whether the reads wait for the disk: page faults and other workers lengthen it too. readSteps adds the
-// workers that a disk needs beyond minDiskWorkerCount.
-func selectChangeWorkers(keyCount int, keyDuration, target time.Duration, coreCount int, isDiskBound bool) (count int, hasPauses bool) {
+// selectChangeWorkers takes the key count of a batch, the time that a worker has needed for each key so far, and the share
+// of that time in which it has waited for the disk. The time alone does not tell: page faults lengthen it too.
+func selectChangeWorkers(keyCount int, keyDuration, target time.Duration, coreCount int, diskWaitShare float64) (count int, hasPauses bool) {
 	serialDuration := time.Duration(keyCount) * keyDuration
-	if count = min(int(serialDuration/target)+1, getChangeCoreCount(coreCount)); isDiskBound {
+	count = min(int(serialDuration/target)+1, countWorkersWithinCores(coreCount, diskWaitShare), maxPrefetchWorkers)
+	if diskWaitShare >= minDiskWaitShare {
 		count = max(count, min(int(serialDuration/minDiskWorkerDuration), minDiskWorkerCount))
 	}
 	return count, count == 1 && keyCount > maxUnpausedKeys && 2*serialDuration <= target
@@ -74,7 +76,7 @@ func (s *Store) newChangeReader(isCatchUp bool) recordReader {
 				unpausedDuration = 0
 			}
 			workerCount, hasPauses = selectChangeWorkers(
-				len(records), workerDuration/time.Duration(readCount), target, runtime.GOMAXPROCS(0), steps.diskWorkerLimit > 0)
+				len(records), workerDuration/time.Duration(readCount), target, runtime.GOMAXPROCS(0), steps.latest.getDiskWaitShare())
 			if diskWorkerCount := steps.selectDiskWorkers(len(records), target); diskWorkerCount > workerCount {
 				workerCount, hasPauses = diskWorkerCount, false
 			}

@@ -76,6 +76,10 @@ type stepMeasurement struct {
 	diskReadCount                int
 }
 
+func (m stepMeasurement) getDiskWaitShare() float64 {
+	return min(float64(m.diskDuration)/float64(max(m.workerDuration, 1)), 0.99)
+}
+
 // readSteps runs the steps of one batch, and finds how many workers the disk and the CPU can take.
 type readSteps struct {
 	store  *Store
@@ -129,7 +133,7 @@ func (r *readSteps) runStep(keyCount, workerCount int, read func(start, end int)
 // is 0, follows a step with one worker.
 func (r *readSteps) recordStep(step stepMeasurement, initialCount, availableCount, coreCount int) {
 	r.latest = step
-	waitShare := min(float64(step.diskDuration)/float64(max(step.workerDuration, 1)), 0.99)
+	waitShare := step.getDiskWaitShare()
 	if step.diskReadCount == 0 || step.workerCount == 1 && waitShare < minDiskWaitShare {
 		r.diskWorkerLimit = 0
 		return
@@ -144,8 +148,7 @@ func (r *readSteps) recordStep(step stepMeasurement, initialCount, availableCoun
 	case factor > maxLatencyFactor:
 		limit /= 2
 	}
-	cpuLimit := int(float64(getChangeCoreCount(coreCount)) / (1 - waitShare))
-	r.diskWorkerLimit = max(min(limit, cpuLimit, availableCount), minDiskWorkerCount)
+	r.diskWorkerLimit = max(min(limit, countWorkersWithinCores(coreCount, waitShare), availableCount), minDiskWorkerCount)
 }
 
 // getKeyDuration returns the time that a worker has needed for each key of the latest step.
