@@ -17,6 +17,9 @@ const (
 	holdChangesInterval                    = 200 * time.Millisecond
 	// overlapChangesInterval is the least time between the starts of batches that overlap.
 	overlapChangesInterval = 40 * time.Millisecond
+	// A key can cost both sides a block's read, whatever its size. A batch of small records therefore counts as full at
+	// maxCopyChangeKeys, but not before minKeyFillDuration.
+	maxCopyChangeKeys, minKeyFillDuration = 8192, 250 * time.Millisecond
 )
 
 // stepCopy keeps the window full, and starts the cutover once the destination has caught up.
@@ -58,13 +61,22 @@ func (m *Mover) selectCopyChangesInterval() time.Duration {
 	if m.session.HasStartedEveryRange() && m.session.GetExportedChunkBytes() > transfer.MaxUncommittedChunks*transfer.ChunkBytes {
 		return overlapChangesInterval
 	}
-	writtenBytesPerSecond := max(m.sources.GetNewestReport().GetWrittenBytesPerSecond(), 1)
-	fillDuration := time.Duration(transfer.MaxChangeFileBytes * uint64(time.Second) / writtenBytesPerSecond)
+	source := m.sources.GetNewestReport()
+	fillDuration := estimateFillDuration(source.GetWrittenBytesPerSecond(), source.GetState().GetSummary())
 	// Moves that start together would otherwise apply their batches together. Multiples of the golden ratio spread out
 	// consecutive IDs.
 	_, position := math.Modf(float64(m.move.Spec.Id) * math.Phi)
 	maxInterval := copyChangesInterval + time.Duration(position*float64(copyChangesSpread))
 	return min(max(fillDuration, overlapChangesInterval), maxInterval)
+}
+
+// estimateFillDuration returns the time in which writes of the mean record size of summary fill a change batch.
+func estimateFillDuration(writtenBytesPerSecond uint64, summary *clusterpb.Summary) time.Duration {
+	getDuration := func(byteCount uint64) time.Duration {
+		return time.Duration(min(byteCount, transfer.MaxChangeFileBytes) * uint64(time.Second) / max(writtenBytesPerSecond, 1))
+	}
+	recordBytes := summary.EstimateLogicalBytes() / max(summary.EstimateKeyCount(), 1)
+	return min(getDuration(transfer.MaxChangeFileBytes), max(getDuration(maxCopyChangeKeys*recordBytes), minKeyFillDuration))
 }
 
 // stepWindow advances the items in flight. It returns false until the checkpoint is known.
