@@ -206,3 +206,23 @@ These ran alternately, with data in memory, at a load average of 17 to 50. Each 
 Change 3 matters only when the last batches are staged files. It then cuts the time from the activation to the first write from 42-159 ms to 10-77 ms.
 Unpaced batches were not kept: their gain is within the noise, and they would not yield to the foreground. On `reference` with the overwrites and a fixed rate, gaps of these variants
 were 157 ms to 1.4 s, and 4.7 to 7.6 s at a load of 78 to 111, although those cutovers took about 60 ms. That was not investigated.
+
+## Small records at a high write rate
+
+Off a `graph` partition with 5,000 to 30,000 writes a second, the catch-up took 5 to 18 s after a copy of 5 to 9. Each changed key costs the receiver a block, and a quarter of that time is the page faults of its growing cache.
+The changes therefore apply barely faster than they are written, and the 2 s between batches left a backlog that shrank slowly.
+
+- During the copy, a batch now counts as full at 8,192 keys, but not before 250 ms.
+- Its workers are as many as occupy three quarters of the cores, given their measured wait for the disk.
+
+`bench --shape graph --size 2GB --source-load 1.2 --capacity 85000` on a quiet machine of 32 cores. The runs alternated, so each build moved in one direction, and the source served the later build fewer writes. That overstates the gain.
+
+| | Seconds from the last chunk to the end | MB/s | Thousands of writes a second | Destination ratio |
+| --- | --- | --- | --- | --- |
+| Before | 18.1, 5.5 | 73, 186 | 17 to 30 | 1.72, 1.41 |
+| Only the workers | 5.8 | 164 | 7 to 26 | 1.56 |
+| Both | 3.3, 1.9, 2.1 | 163, 191, 223 | 2 to 17 | 1.34, 1.27, 1.39 |
+| Both, with each node confined to four cores | 2.0 | 233 | 5 to 8 | 1.02 |
+
+The first three runs and the one at 223 MB/s scored 0, for the source's successful requests. Their baselines had [starved reads](low-priority-writes.md#the-design). On a busier machine with 3,000 to 6,000 writes a second,
+the last chunk was followed by 1.9 and 2.3 s before, and by 2.0 and 1.2 s with both changes.

@@ -18,7 +18,29 @@ Three more causes had the same effect, and were found by reading after a destina
 
 ## The design
 
-The check of a write with a low priority, and each worker of its apply, take a read slot of its range. They are never refused, and an apply goes before the range's other reads, which wait for it anyway.
+The check of a write with a low priority, and each worker of its apply, take a read slot of its range. An apply goes before the range's other reads, which wait for it anyway.
 The wait is not charged to the partition.
 
 The trial held one slot for the whole apply, with two workers. That was not kept: a commit can stall for a flush while it holds the slot, and two workers cannot keep up with a disk that takes 1 ms for each read.
+
+**The first version starved the partition's reads.** Its checks never left the queue, while a client's read is refused after 20 ms of a lasting backlog. Beside a lent window, a group then served 23,000 to 30,000 writes
+a second and, in four of seven runs, refused many or nearly all of the reads. That cause is inferred. A check now runs without a slot where a read would be refused, as it did in the trial. No whole run has measured this correction.
+
+## Results
+
+A quiet machine of 32 cores, `bench overload --kind graph --capacity 100000`, one run for each figure.
+
+| | Neighbors' ratio | Served a second |
+| --- | --- | --- |
+| Before | 3.63, 2.18 | 57,000, 69,000 |
+| The trial | 1.88 | 66,000 |
+| The first version | 1.97, 2.11 | 83,000, 72,000 |
+| **The overload in another group than the neighbors** | **2.10** | 85,000 |
+| At 60,000 offered: before, and the trial | 2.06, 1.82 | 55,000, 60,000 |
+| Not kept: two read slots, with the trial | 1.76 | 65,000 |
+| Not kept: a write counts 0.4 times in the window | 2.38 | 55,000 |
+| Not kept: twice the lowest window | 2.20 | 94,000 |
+
+So on one machine an overload doubles the p99 of a group that it does not touch. The neighbors' generator alone has a send delay of 1.4 to 2.7 ms at its p99. A lower ratio can be shown only on separate machines.
+
+`bench relief --size 1GB --capacity 72000`, with writes counting 0.4 times, served 42% before the split and 72% after the move, at ratios of 2.0 to 2.3. Its generator's send delay was 31 ms, so the generator is a limit too.

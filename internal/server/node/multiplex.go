@@ -142,12 +142,5 @@ func (p writePriorities) HasLowPriority(rangeName string) bool {
 }
 
 func (p writePriorities) RunReads(rangeName string, isCommitted bool, read func()) {
-	var arrivedAt time.Time
-	if !isCommitted {
-		arrivedAt = time.Now()
-	}
-	slot := p.node.readSlots.AcquireForWrite(rangeName, arrivedAt)
-	defer slot.Release()
-	slot.YieldProcessorIfDue()
-	read()
+	p.node.readSlots.RunForWrite(rangeName, isCommitted, read)
 }

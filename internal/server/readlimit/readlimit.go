@@ -66,7 +66,7 @@ type queue struct {
 
 type waiter struct {
 	arrivedAt time.Time
-	// hasBegun is true for a read that has yielded or is part of a write. It is not refused.
+	// hasBegun is true for a read that has yielded or is part of a committed write. It is not refused.
 	hasBegun bool
 	// result receives nil together with a slot, or a refusal. The limiter's mutex guards the send and isCancelled.
 	result      chan error
@@ -108,15 +108,24 @@ func (l *Limiter) Acquire(ctx context.Context, partition string, arrivedAt time.
 	return Slot{limiter: l, queue: q, startedAt: time.Now()}, nil
 }
 
-// AcquireForWrite is Acquire for the reads that a write needs, and never fails. A zero arrivedAt puts them before the
-// partition's other reads.
-func (l *Limiter) AcquireForWrite(partition string, arrivedAt time.Time) Slot {
+// RunForWrite calls read, the reads that a write needs, in a slot with a low priority. Those of a committed write go before
+// the partition's other reads. The others run without a slot where a client's read would be refused: if they kept waiting,
+// their backlog would have every such read refused.
+func (l *Limiter) RunForWrite(partition string, isCommitted bool, read func()) {
+	queued := &waiter{hasBegun: isCommitted}
+	if !isCommitted {
+		queued.arrivedAt = time.Now()
+	}
 	l.mutex.Lock()
 	q := l.getQueueLocked(partition)
-	queued := l.enqueueLocked(q, &waiter{arrivedAt: arrivedAt, hasBegun: true})
+	l.enqueueLocked(q, queued)
 	l.mutex.Unlock()
-	<-queued.result //nolint:errcheck // A read that has begun is never refused.
-	return Slot{limiter: l, queue: q, startedAt: time.Now()}
+	if <-queued.result == nil {
+		slot := Slot{limiter: l, queue: q, startedAt: time.Now()}
+		defer slot.Release()
+		slot.YieldProcessorIfDue()
+	}
+	read()
 }
 
 func (l *Limiter) waitForResult(ctx context.Context, queued *waiter) error {

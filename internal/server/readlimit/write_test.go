@@ -4,35 +4,58 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
-func TestReadsOfWritesAreNeverRefusedAndCommittedOnesGoFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := New(1, countNoDiskReads)
-		running := limiter.AcquireForWrite(testPartition, time.Now())
-		var order []string
-		var waiters sync.WaitGroup
-		startWaiter := func(name string, arrivedAt time.Time) {
-			waiters.Go(func() {
-				slot := limiter.AcquireForWrite(testPartition, arrivedAt)
-				order = append(order, name)
-				slot.Release()
+// runBehindOneRead queues the reads of a proposed and of a committed write behind a read, which lasts until wait returns.
+// It returns them in the order of their start, and how many slots were taken at that of the proposed one.
+func runBehindOneRead(t *testing.T, wait func(*Limiter)) (order []string, runningCount int) {
+	limiter := New(1, countNoDiskReads)
+	running, err := limiter.Acquire(t.Context(), testPartition, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var writes sync.WaitGroup
+	for index, name := range []string{"proposed", "committed"} {
+		writes.Go(func() {
+			limiter.RunForWrite(testPartition, name == "committed", func() {
+				limiter.mutex.Lock()
+				defer limiter.mutex.Unlock()
+				if order = append(order, name); name == "proposed" {
+					runningCount = limiter.runningCount
+				}
 			})
-			synctest.Wait()
-		}
-		startWaiter("proposed", time.Now())
-		startWaiter("committed", time.Time{})
-		waiters.Go(func() {
-			if _, err := limiter.Acquire(t.Context(), testPartition, time.Now()); err == nil {
-				t.Error("a client's read has started after an overload of over burstDuration; expected a refusal")
-			}
 		})
-		time.Sleep(2 * burstDuration)
-		running.Release()
-		if waiters.Wait(); !slices.Equal(order, []string{"committed", "proposed"}) {
-			t.Errorf("the reads ran in the order %v; expected those of the committed write first", order)
+		for queuedCount := 0; queuedCount <= index; time.Sleep(time.Millisecond) {
+			limiter.mutex.Lock()
+			queuedCount = len(running.queue.waiters)
+			running.queue.backlogSince = time.Now().Add(time.Hour) // No delay of the test is an overload.
+			limiter.mutex.Unlock()
+		}
+	}
+	wait(limiter)
+	running.Release()
+	writes.Wait()
+	return order, runningCount
+}
+
+func TestReadsOfACommittedWriteGoFirst(t *testing.T) {
+	order, runningCount := runBehindOneRead(t, func(*Limiter) {})
+	if !slices.Equal(order, []string{"committed", "proposed"}) || runningCount != 1 {
+		t.Errorf("the order is %v, with %d slots taken; expected the committed write first, and 1", order, runningCount)
+	}
+}
+
+func TestReadsOfAProposedWriteLeaveAnOverloadedQueue(t *testing.T) {
+	runBehindOneRead(t, func(limiter *Limiter) {
+		time.Sleep(2 * overloadDelay)
+		limiter.mutex.Lock()
+		defer limiter.mutex.Unlock()
+		q := limiter.queues[testPartition]
+		q.backlogSince = time.Now().Add(-2 * burstDuration)
+		slices.Reverse(q.waiters) // The proposed write is next.
+		if limiter.dispatchLocked(); len(q.waiters) != 1 || !q.waiters[0].hasBegun {
+			t.Errorf("%d reads are waiting; expected only that of the committed write", len(q.waiters))
 		}
 	})
 }
