@@ -199,6 +199,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A call to a merged range stayed at a stalled leader for 17 s](bug-stalled-call-to-merged-range.md)
 - [A follower deleted a range before it had the merged one](bug-store-deleted-before-its-successor.md)
 - [A move started at the rate of the previous read-back](bug-read-back-raises-limit.md)
+- [A busy partition's writes held every read slot](bug-writes-hold-read-slots.md)
 - [A backlog of uncached changes was never caught up](bug-uncached-changes.md)
 - [A move trusted its exporter's digests](bug-unchecked-chunks.md)
 - [A cluster that started without its volumes formed a new one](bug-unmounted-cluster.md)

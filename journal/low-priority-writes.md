@@ -19,12 +19,12 @@ Three more causes had the same effect, and were found by reading after a destina
 ## The design
 
 The check of a write with a low priority, and each worker of its apply, take a read slot of its range. An apply goes before the range's other reads, which wait for it anyway.
-The wait is not charged to the partition.
+The wait is not charged to the partition. They [lose the slot after 1 ms](bug-writes-hold-read-slots.md).
 
 The trial held one slot for the whole apply, with two workers. That was not kept: a commit can stall for a flush while it holds the slot, and two workers cannot keep up with a disk that takes 1 ms for each read.
 
 **The first version starved the partition's reads.** Its checks never left the queue, while a client's read is refused after 20 ms of a lasting backlog. Beside a lent window, a group then served 23,000 to 30,000 writes
-a second and, in four of seven runs, refused many or nearly all of the reads. That cause is inferred. A check now runs without a slot where a read would be refused, as it did in the trial. No whole run has measured this correction.
+a second and, in four of seven runs, refused many or nearly all of the reads. A check now runs without a slot where a read would be refused, as it did in the trial. With the window fixed at 32 times the ordinary one, the first version served no read (2 GB), and the corrected one 22,000 to 37,000 a second (300 MB), one run each on a busy machine.
 
 ## Results
 

@@ -25,6 +25,8 @@ const (
 	// at most overloadDelay: a longer queue would delay each of them and serve no more.
 	burstDuration = 500 * time.Millisecond
 	overloadDelay = 20 * time.Millisecond
+	// The reads of a write lose their slot after defaultWriteLease. Longer ones mostly wait for the disk, or for other limits.
+	defaultWriteLease = time.Millisecond
 	// maxFreeQueues bounds the queues that are kept for reuse, since most reads find none for their partition.
 	maxFreeQueues = 64
 )
@@ -37,6 +39,7 @@ var errOverloaded = bulkmoverpb.NewRefusal(bulkmoverpb.Refusal_REASON_OVERLOADED
 type Limiter struct {
 	slotCount      int
 	countDiskReads func() int
+	writeLease     time.Duration
 
 	mutex        sync.Mutex
 	runningCount int
@@ -86,7 +89,7 @@ type Slot struct {
 // that waits for the disk uses no CPU. One spare slot is for a partition without another read, which therefore does
 // not wait for the long reads of another partition.
 func New(slotCount int, countDiskReads func() int) *Limiter {
-	return &Limiter{slotCount: slotCount, countDiskReads: countDiskReads, queues: map[string]*queue{}}
+	return &Limiter{slotCount: slotCount, countDiskReads: countDiskReads, writeLease: defaultWriteLease, queues: map[string]*queue{}}
 }
 
 // Acquire waits for a slot for a read of partition that has been ready to run since arrivedAt. The caller must Release
@@ -122,8 +125,13 @@ func (l *Limiter) RunForWrite(partition string, isCommitted bool, read func()) {
 	l.mutex.Unlock()
 	if <-queued.result == nil {
 		slot := Slot{limiter: l, queue: q, startedAt: time.Now()}
-		defer slot.Release()
 		slot.YieldProcessorIfDue()
+		lease := time.AfterFunc(l.writeLease, func() { slot.Release() })
+		defer func() {
+			if lease.Stop() {
+				slot.Release()
+			}
+		}()
 	}
 	read()
 }
