@@ -47,3 +47,4 @@ In one of them, a follower with 62% steal time kept up with 16 GB at 105 MB/s, a
 
 **What remains.** With 83% steal time a replica was complete 31 s after the acknowledgement. It received 57 MB/s and waited for pacing for 3% of the time: it got one core, and 5 were stolen. A write took 5.5 ms.
 In the catch-up of 10.3 s, the replica received 78 MB/s while its node's four cores were busy or stolen for about 80% of the time. It also served its group's writes and exported a third of two other moves.
+[The final runs](time-noisy-machines.md#after) had lags of 125 s at 78% steal time and 5.4 s at 66%, and none in the other four, whose destinations had up to 47%.

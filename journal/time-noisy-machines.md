@@ -67,3 +67,66 @@ In the one with 21 MB/s, a follower's disk served under 10 MB/s for most of a mi
 
 **The question.** Do three paired runs each of 16 GB and of shared moves reach 80 MB/s within 2x, or what plain streams reach on the same machines? Does the last replica end within a tenth of the move's duration?
 Each run has its own set of machines.
+
+The nodes and the generator ran the release build of commit ba0b31a5, with default settings. The control group and the load had c94a2608. The number of runs was fixed beforehand. Every answer was correct.
+No request failed during a move. In the third 16 GB run, 5,164 failed in the warm-up and the baselines. Each cell of plain streams is their worst pooled ratio, before the run and after it.
+
+| Run | Seconds | Times the limit | Slowest MB/s | Worst ratio; paired | Noise | The last replica's lag, s | Plain streams: 16 GB at 80, 130, 180 MB/s; shared at 30, 50, 80 for each move |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 GB 1 | 112 | 1.8 | 142 | 12.1; 1.88 | 7.6 | 0 | A stall in the baseline; 1.8, 1.4, 1.8 |
+| 16 GB 2 | 117 | 1.9 | 137 | 3.42; 1.17 | 8.9 | 0 | 1.8, 1.4, 1.7; 1.3, 1.7, 5.1 |
+| 16 GB 3 | 206 | 3.3 | **78** | 1.10; 1.15 | 4.8 | **125** | 1.5, 1.6, 1.5; not repeated |
+| Shared 1 | 30 | 1.9 | **67** | 1.30; 1.61 | 1.5 | 0 | 4.5, 2.4, 1.5; 1.3, 1.8, 2.4 |
+| Shared 2 | 44 | 2.9 | **45** | 2.82; 1.46 | 1.3 | 0 | 2.0, 2.0, 3.4; 1.8, 2.2, 2.7 |
+| Shared 3 | 50 | 3.2 | **40** | 1.46; 1.09 | 7.1 | **5.4** | 1.2, 1.2, 1.4; 1.2, 1.3, 1.5 |
+
+Some senders of the streams fell short of the highest rate, by up to 40%. The paired repetitions ran at 94, 114 and 84 MB/s, and at 29, 24 and 48; their lag was at most 0.1 s, and their longest write gap 633 ms.
+
+| Read p50/p99 of each group, ms | Before the move | During it | Steal time of the nodes, % |
+| --- | --- | --- | --- |
+| 16 GB 1 | 4/8, 5/8 | 6/23, 7/39 | 4 to 24 |
+| 16 GB 2 | 5/40, 6/11 | 8/151, 9/26 | 8 to 69 |
+| 16 GB 3 | 20/754, 16/198 | 12/61, 15/124 | 1 to 78 |
+| Shared 1 | 8/33, 10/35 | 10/30, 12/34 | 1 to 15 |
+| Shared 2 | 4/7, 5/8 | 6/12, 6/13 | 1 to 46 |
+| Shared 3 | 11/475, 8/64 | 16/116, 13/74 | 2 to 66 |
+
+| Phase, s after the command | Shared: half, 90% and all of 12 moves | 16 GB: each of three |
+| --- | --- | --- |
+| 2% is copied | 1.5, 1.6, 1.9 | 3, 9, 4 |
+| Copy | 29, 42, 43 | 105, 116, 81 |
+| Acknowledged | 30, 45, 46 | 112, 117, 81 |
+| Every replica is complete | 30, 50, 50 | 112, 117, 206 |
+| Read-back and deletion have ended | Not awaited | 247, 237, 424 |
+
+Cutovers took 20 to 86 ms.
+
+| Until the acknowledgement | Busy cores: machine, node | Disk busy, % | Disk MB/s: read, written | Files MB/s: in, out | Receives waited for, %: pacing, a write, the sender |
+| --- | --- | --- | --- | --- | --- |
+| Shared, leaders | 3.3, 2.3 | 45 | 73, 114 | 106, 78 | 28, 1, 51 |
+| Shared, followers | 3.0, 2.0 | 53 | 94, 113 | 107, 121 | 17, 8, 58 |
+| 16 GB, the source's followers | 2.1, 1.6 | 48 | 88, 17 | 0, 102 | |
+| 16 GB, the destination | 2.4, 1.5 | 44 | 26, 159 | 149, 68 | 35, 13, 47 |
+
+`limited_by` named a latency for 76 to 96% of the shared moves' time, and for 84, 62 and 35% of the single ones'. The disk's limit had up to 23%, and the outgoing link's up to 16%.
+
+The hosts were not those of the first table, so the gain of each run is uncertain. The slowest shared move went from 22 to 27 MB/s to 40 to 67, and 16 GB from 45 to 78 to 142.
+
+## What stands in the way
+
+- **The machines' own latency under bulk traffic.** On two of three sets, plain streams reached a ratio of 2 at about 60 and 45 MB/s for each shared move, and the moves ran at 67 and 45. On the third, streams stayed within 2x at 80,
+  and the moves were acknowledged at 43 to 67. One way, streams stayed within 2x at 180 in three series of four, against 137 and 142 for the moves without a tail. Neither [rotating the leadership nor any setting](foreground-beside-bulk.md) raised that bound.
+- **A replica that its host starves.** In the third 16 GB run it had 78% steal time: 1.3 cores were busy, and about 4.7 stolen. It received 102 MB/s and waited for pacing for 4% of the time, while its peers copied at 198 and were acknowledged after 81 s.
+  After the cutover it also served the moved partition's writes, and received about 65 MB/s. In the third shared run it had 66%, and the cutover of two moves waited the whole 10 s for it. Only a slower move would shorten these lags, and would end no sooner.
+- **A leader whose disk stalls.** The ratio of 12 comes from about 2 s in which the destination's leader waited for its disk, at under 50 MB/s of writes, until it handed over.
+- **A leader that its host starves.** The guard's baseline then rises with the noise, so it does not yield, although the move still multiplies the p99. This table has the seconds of the paired shared runs, by the cores that the leader lost in them.
+  Each cell is the pooled read p99 in ms with the moves active, and paused; then the share of the seconds. The builds ran on different hosts or at different times, and 026af53f never met a starved leader for long.
+
+| Build | Under 1 core | 1 to 2 | Over 2 |
+| --- | --- | --- | --- |
+| 026af53f | 45, 34; 94% | 36, none; 4% | 98, 44; 2% |
+| 03d5bf89 | 47, 20; 56% | 50, 27; 27% | 297, 97; 17% |
+| c94a2608 | 124, 72; 55% | 897, 92; 20% | 197, 285; 25% |
+| ba0b31a5 | 25, 22; 93% | 20, 13; 7% | 30, none; 1% |
+
+The next trial would lower the limit while the leader's own steal time is high, whatever the baseline says.
