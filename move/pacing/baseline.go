@@ -5,8 +5,8 @@ import (
 )
 
 const (
-	// A request is slow if it fails, or takes over slowRatio times the baseline's p99. At most maxSlowShare of a window's
-	// requests count as slow, so that one stall weighs little.
+	// A pause's request is slow if it fails, or takes over slowRatio times the baseline's p99. At most maxSlowShare of a
+	// window's requests count against the target, so that one stall weighs little.
 	slowRatio, maxSlowShare = 1.7, 0.2
 	// A baseline has at most maxBaselineWindows. Beyond minBaselineWindows, none is older than baselineLifetimeTicks.
 	minBaselineWindows, maxBaselineWindows, baselineLifetimeTicks = 8, 80, 900
@@ -19,6 +19,8 @@ const (
 	recentWindowCount                  = 12
 	disturbedDelay, disturbedBodyDelay = 0.7, 0.2
 	noisyTailRatio                     = 1.5
+	// It has stalls if such a window has raised the usual p99 by disturbedDelay, or if the p99 exceeds stallingTailRatio times the median.
+	stallingTailRatio = 2
 )
 
 // baseline holds the requests of one signal in the latest windows without bulk work: idle time and pauses.
@@ -42,6 +44,8 @@ type baselineSummary struct {
 	typical quantiles
 	// isNoisy is true if slow windows occur without bulk work, so that one beside it shows no harm.
 	isNoisy bool
+	// isStalling is true if they are far slower than the others.
+	isStalling bool
 	// slowShare is the mean of measureSlowShare.
 	failureShare, slowShare float64
 	// stallCount of the windowCount windows have a stall, and stalledShare of all requests are stalled.
@@ -85,7 +89,9 @@ func summarizeBaseline(windows []baselineWindow) *baselineSummary {
 		windowCount: float64(len(windows)),
 	}
 	s.isNoisy = s.p99 > noisyTailRatio*(pooled.p50+pooledShift)
+	s.isStalling = s.p99 > stallingTailRatio*s.typical.p50
 	for _, window := range getLatest(windowQuantiles, recentWindowCount) {
+		s.isStalling = s.isStalling || window.estimateTailShift(usual) > disturbedDelay*usual.p99
 		body := quantiles{p50: window.p50, p90: window.p90}
 		s.isNoisy = s.isNoisy || window.estimateTailShift(usual) > disturbedDelay*s.p99 || body.estimateTailShift(usual) > disturbedBodyDelay*s.p99
 	}
@@ -109,7 +115,7 @@ func (s baselineSummary) hasStall(requests *histogram.Histogram) bool {
 }
 
 func (s baselineSummary) measureSlowShare(requests *histogram.Histogram) float64 {
-	return min(max(s.countSlow(requests, slowRatio), 0)/float64(requests.GetCount()), maxSlowShare)
+	return min(max(s.countSlow(requests, targetRatio), 0)/float64(requests.GetCount()), maxSlowShare)
 }
 
 // hasExcessFailures reports whether the failures that the baseline does not explain would set the p99 of requests.

@@ -9,11 +9,11 @@ import (
 // A delay is the share of the baseline's p99 that bulk work adds to a window. The clients' p99 rises by 1.3 to 1.8 times
 // the typical delay, because some windows are slower, and the node does not see all of a request's time.
 const (
-	// The target of the typical delay moves within these bounds. A noisy host has slow requests at any rate, so its
-	// target stays at minNoisyTarget or above.
-	minTarget, minNoisyTarget, startTarget, maxTarget = 0.3, 0.45, 0.5, 0.62
-	// It settles where allowedSlowShare more of the requests are slow than in the baseline.
-	allowedSlowShare, targetGain = 0.005, 0.5
+	// The target of the typical delay moves within these bounds. A host with stalls has slow requests at any rate, so its
+	// target stays at minStallingTarget or above.
+	minTarget, minStallingTarget, startTarget, maxTarget = 0.3, 0.42, 0.45, 0.62
+	// It settles where allowedSlowShare more of the requests than in the baseline take over targetRatio times its p99.
+	allowedSlowShare, targetRatio, targetGain = 0.006, 1.55, 0.5
 	// The typical delay is that of the latest delayWindowCount, which is the width of a windowFlags.
 	delayWindowCount = 8
 	// Each window changes the logarithm of the limit by rateGain times that of the target over the delay, within these bounds.
@@ -141,8 +141,8 @@ func (g *delayGuard) measureWindow(window *busyWindow, baseline baselineSummary)
 
 func (g *delayGuard) updateTarget(window *busyWindow, baseline baselineSummary) {
 	lowest := minTarget
-	if baseline.isNoisy {
-		lowest = minNoisyTarget
+	if baseline.isStalling {
+		lowest = minStallingTarget
 	}
 	excessShare := baseline.measureSlowShare(&window.requests) - baseline.slowShare - allowedSlowShare
 	g.target = min(max(g.target-targetGain*excessShare, lowest), maxTarget)
