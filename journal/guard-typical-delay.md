@@ -63,3 +63,18 @@ A client could report anything, and far clients could hide the harm to a near on
 ## A new leader
 
 A new leader has no baseline until its first pause, and doubled the limit in each window until then: 55 MB/s became 852 on a starved machine. It now keeps its predecessor's limit.
+
+## A stricter target
+
+The first constants were a start at 50%, at least 45% on any noisy host, and 0.5% of the requests above 1.7 times the p99. Three traced shared runs with them had ratios of 1.84, 1.98 and 2.02. Then four checked ones, with 1 to 4% steal time, had 2.04 to 2.21, and `fast` had
+2.11 and 2.62. The replay had warned of that: its two recordings with such noise were the ones over 2. I had given them too little weight beside the separate machines.
+
+| Constants | Replay of shared moves | Of `fast`, the source | Of busy loops | Model tests |
+| --- | --- | --- | --- | --- |
+| The first | 188 (2.10) | 688 (2.21) | 173 (2.09) | Pass |
+| Start at 45%; 0.6% above 1.55; at least 25%, or 45% where the p99 exceeds twice the median | 172 (1.99) | 553 (2.04) | 153 (1.77) | Short stalls of a host cost up to 27% of the rate; the limit is a tenth |
+| Start at 47%; at least 30%, or 45% there and after a window of twice the usual p99 | 178 (2.09) | 588 (2.08) | 165 (1.91) | They cost 12% |
+| **Start at 45%; at least 30%, or 42% there and after a window of 1.7 times the usual p99** | Not replayed | | | Pass |
+
+The last row is the strictest that passes those tests. **Its gain is not shown:** the [seven real runs](../docs/performance.md#a-move-on-one-machine) with it had a noisy host, and two of them exceeded 2x.
+A guard cannot take back a burst, and each burst of 20 to 35 ms uses a fifth of a short move's 1%.

@@ -3,6 +3,8 @@
 All runs are on a dedicated 32-core virtual machine, with the files in memory. Each figure is one run unless it says otherwise. The traced runs skipped the final scans;
 [performance.md](../docs/performance.md#a-move-on-one-machine) has the checked series. A group has three nodes that end together, so there is no long tail of machines.
 
+[The last section](#with-the-guard-that-holds-the-typical-delay) has the newest table.
+
 ## Method
 
 A temporary build recorded each request at the generator, and in each node every wait in an emulated queue, each late wake-up, whether a garbage collection was marking, and the limits of each 100 ms.
@@ -120,3 +122,31 @@ Commits 41fd96b4 and 2f8eaf2e alternated on the dedicated machine. A timeout cut
 | 2f8eaf2e | 46, 80, 82 | 3.83, 1.68, 1.82 | 16%, 0%, 1% |
 
 Without steal time, the stricter guard gives up about 15% of the rate to keep 2x.
+
+## With the guard that holds the typical delay
+
+Commit 026af53f as its default archive was built, without cgo, alternated with the release build of ba0b31a5 on one 32-core machine. Both had the newer emulation. Each figure is MB/s (worst ratio, steal time).
+
+| Case | Before | After |
+| --- | --- | --- |
+| `reference`, 3 GB | 153 (1.57, 13%), 198 (1.72, 2%), 211 (1.53, 1%) | 222 (1.43, 12%), 221 (1.97, 9%), 215 (1.46, 1%), 225 (1.41, 0%) |
+| Shared, 1.25 GB each; the slowest | 56 (1.79, 20%), 66 (2.07, 3%), 62 (2.18, 3%) | 76 (2.16, 4%), 77 (2.12, 3%), 83 (2.21, 2%), 87 (2.04, 1%) |
+| `fast`, 5 GB | 605 (1.78, 1%), 448 (1.38, 3%), 458 (1.92, 6%) | 563 (2.11, 3%), 576 (2.62, 6%), 714 (1.56, 0%) |
+
+The next table has one run of each, with at most 3% steal time. The limit is the stored bytes over the narrowest device's rate. A group's replicas ended within 10 ms of the acknowledgement, so there is no tail of machines.
+
+| Run | Limit, s | 2, 50 and 90% copied, s | Complete, s | Device busy, % | Destination leader's cores of 4 | Mostly waited for | Destination's read p99, ms: before, during |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `reference`, before | 11.5 | 1.0, 7.5, 12.6 | 14.2 | 81 | 2.3 | The guard, 69% | 5.5, 8.1 |
+| After | 11.5 | 0.9, 6.9, 11.9 | 13.4 | 86 | 2.1 | The disk, 56% | 5.5, 7.5 |
+| Shared, the slowest, before | 9.6 | 1.0, 11.3, 18.8 | 20.2 | 48 | 2.9 | The guard, 85% | 5.3, 10.4 |
+| After | 9.6 | 1.0, 8.4, 14.0 | 15.0 | 64 | 3.2 | The guard, 55% | 5.3, 11.5 |
+| `fast`, before | 4.0 | 1.0, 4.9, 7.4 | 8.3 | 48 | 3.3 | The guard, 65% | 3.7, 6.6 |
+| After | 4.0 | 0.9, 3.8, 6.3 | 7.0 | 57 | 2.9 | The guard, 42% | 3.5, 5.5 |
+
+The last shared move was last because its groups' guards held it: the other three ended after 13.0 to 13.3 s. What stands in the way now:
+
+- **Shared moves: the leader's CPU time, and its collections.** It uses 3.0 to 3.5 of four cores, in a [flat profile](request-garbage.md). In traced runs it collected two or three times in a move, and about as many bursts each made 100 to 430 requests slow.
+  Slow requests were 0.3 to 0.7% of all, and each burst lowers the guard's target for about 4 s. Without the guard, the moves reach 80 to 90 MB/s at ratios of 2.4 or more.
+- **A lead that was not followed:** each leader sent 1.8 to 2.8 GB in the shared moves after, and 0.6 to 1.7 GB before. Sparing it again may lower the ratio at the same rate.
+- **`fast`: the start, and the destination's queue.** 1.4 s pass until 10% is copied, while the guard searches. It then holds about 820 MB/s; at 940, the typical delay was 73% of the p99.
