@@ -126,12 +126,14 @@ Without steal time, the stricter guard gives up about 15% of the rate to keep 2x
 ## With the guard that holds the typical delay
 
 Commit 026af53f as its default archive was built, without cgo, alternated with the release build of ba0b31a5 on one 32-core machine. Both had the newer emulation. Each figure is MB/s (worst ratio, steal time).
+The first three of each row alternated. The last row, the last figure of the first two and the last two of `fast` are of 63cca9c5, on a second such machine. The rate off an overloaded source has not visibly changed.
 
 | Case | Before | After |
 | --- | --- | --- |
-| `reference`, 3 GB | 153 (1.57, 13%), 198 (1.72, 2%), 211 (1.53, 1%) | 222 (1.43, 12%), 221 (1.97, 9%), 215 (1.46, 1%), 225 (1.41, 0%) |
-| Shared, 1.25 GB each; the slowest | 56 (1.79, 20%), 66 (2.07, 3%), 62 (2.18, 3%) | 76 (2.16, 4%), 77 (2.12, 3%), 83 (2.21, 2%), 87 (2.04, 1%) |
-| `fast`, 5 GB | 605 (1.78, 1%), 448 (1.38, 3%), 458 (1.92, 6%) | 563 (2.11, 3%), 576 (2.62, 6%), 714 (1.56, 0%) |
+| `reference`, 3 GB | 153 (1.57, 13%), 198 (1.72, 2%), 211 (1.53, 1%) | 222 (1.43, 12%), 221 (1.97, 9%), 215 (1.46, 1%), 225 (1.41, 0%), 219 (1.46, 0%) |
+| Shared, 1.25 GB each; the slowest | 56 (1.79, 20%), 66 (2.07, 3%), 62 (2.18, 3%) | 76 (2.16, 4%), 77 (2.12, 3%), 83 (2.21, 2%), 87 (2.04, 1%), 92 (1.88, 0%) |
+| `fast`, 5 GB | 605 (1.78, 1%), 448 (1.38, 3%), 458 (1.92, 6%) | 563 (2.11, 3%), 576 (2.62, 6%), 714 (1.56, 0%), 691 (1.61, 0%), 735 (2.08, 0%) |
+| 1.5 GB of `graph` off a source at 120% | 154 (1.51, 1%), 130 (1.85, 2%), 147 (1.44, 0%) | 159 (1.43, 0%), 139 (1.48, 0%), 158 (1.45, 0%), 137 (1.39, 0%), 136 (1.09, 0%) |
 
 The next table has one run of each, with at most 3% steal time. The limit is the stored bytes over the narrowest device's rate. A group's replicas ended within 10 ms of the acknowledgement, so there is no tail of machines.
 
